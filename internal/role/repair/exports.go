@@ -101,6 +101,9 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 		return nil, err
 	}
 	records, feed := entries.Exported(list), debtor.Head
+	if debtor.Returned && list.Head.Rev > feed.Rev && list.Head.Commit != feed.Commit && list.Head.Commit != debtor.Copied.Commit {
+		h.recordAhead(ctx, debtor, list.Head.Rev)
+	}
 	if !searched {
 		records.Patch = model.SomeUnsalvaged
 		return records, nil
@@ -149,19 +152,39 @@ func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
 // standsStill reports that the host names no later head than we have. If it does, that is recorded for when the host names none.
 func (h *host) standsStill(ctx context.Context, debtor *control.Debtor) bool {
 	rev, commit := h.latest(ctx, debtor.DID)
+	if rev == 0 {
+		rev = h.revOfStatus(ctx, debtor.DID)
+	}
 	account, err := h.account(ctx, debtor.DID)
 	switch ourRev, ours := account.Latest(); {
 	case err != nil:
 	case rev == 0:
 		return debtor.Tracked || account.Mark == 0
-	case rev == ourRev || commit == ours || commit == debtor.Copied.Commit:
+	case rev == ourRev || !commit.IsZero() && (commit == ours || commit == debtor.Copied.Commit):
 		return true
 	case rev < ourRev:
 		return debtor.Tracked
-	case rev > debtor.Ahead && h.config.Control.View().Reached(model.Version9):
-		_ = h.suspectBehind(ctx, debtor.DID, rev) // or else after the next fetch
+	default:
+		h.recordAhead(ctx, debtor, rev)
 	}
 	return false
+}
+
+// revOfStatus gives zero if the host's status has no rev.
+func (h *host) revOfStatus(ctx context.Context, did string) (rev tid.TID) {
+	_ = h.call(ctx, firstTry, func(ctx context.Context) error {
+		repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
+		rev = repo.Rev
+		return err
+	})
+	return rev
+}
+
+// recordAhead bars a recall of kept rows until the feed has reached a rev that the host has shown.
+func (h *host) recordAhead(ctx context.Context, debtor *control.Debtor, rev tid.TID) {
+	if rev > debtor.Ahead && h.config.Control.View().Reached(model.Version9) {
+		_ = h.suspectBehind(ctx, debtor.DID, rev) // or else after the next fetch
+	}
 }
 
 func (h *host) suspectBehind(ctx context.Context, did string, named tid.TID) error {
