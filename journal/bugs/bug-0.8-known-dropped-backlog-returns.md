@@ -17,3 +17,10 @@
 **Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
 
 **Test.** `TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack` no longer expects the bug. `TestNewCommitsWithSlowRevsAreNotTakenForADroppedBacklog` has the slow revs. `TestABacklogWhoseEndWasGivenStaysDroppedWhenItsHostGoesBack` expects what is left after `--through`. The case of a restore is by reading.
+
+## Seen and left
+
+A model-run check, in `y-accounts`, showed both sides of telling dropped events by their dates, in `hosts/passed.go`. No fix was tried.
+
+- **Clock behind a drop**, new since 0.8. A host that resets its stream with its clock a minute or an hour back lost 10 of 10 new commits to a `#sync`, in 6 of 6 runs. `TestAClockThatGoesBackMakesNoNewCommitADroppedOne` is expected to fail.
+- The backlog returns, as in 0.8, if event times are a minute fast or an hour slow, or revs are two minutes fast.

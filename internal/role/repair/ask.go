@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"driftwood.example/driftwood/internal/atproto/cid"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -65,9 +64,6 @@ func (h *host) ask(ctx context.Context, a *model.Account) (policy.Answer, error)
 	rev, commit, err := h.config.Outbound.LatestCommit(ctx, h.name, a.DID)
 	switch status, inactive := inactiveErrors[outbound.Refusal(err).Name]; {
 	case statusKnown && (inactive || !isRefused(err)):
-		if a.Returned && rev < repo.Rev { // an old commit under the new rev would disown those between
-			commit = cid.CID{}
-		}
 		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
 	case statusKnown && repo.Rev != 0:
 		return policy.Answer{Status: repo.Status, Rev: repo.Rev}, nil

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,9 +38,14 @@ func TestManyShelvesDisplaceNoParkedCommit(t *testing.T) {
 	testkit.OpenBug(t, "crowded shelves", lost)
 }
 
+func TestAnErasureLetsNoShelfDisplaceAParkedCommit(t *testing.T) {
+	_, parked := floodShelves(t, true, 4, 200)
+	assert.Equal(t, [2]int{4, 0}, parked)
+}
+
 // floodShelves has strangers send 10 MB a minute in all for an account that is not theirs. It counts the commits and #syncs
 // of two accounts at a host that no longer replays them: one's were set aside, and the other's parked.
-func floodShelves(t *testing.T, bucket bool, strangers int) (setAside, parked [2]int) {
+func floodShelves(t *testing.T, bucket bool, strangers int, redactAt ...int) (setAside, parked [2]int) {
 	harness.NeedsSimulation(t)
 	t.Parallel()
 	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t)}
@@ -69,6 +75,9 @@ func floodShelves(t *testing.T, bucket bool, strangers int) (setAside, parked [2
 	foreign, noise := atptest.NewAccount("foreign"), make([]byte, 37_500)
 	w.directory.Publish(foreign.DID, foreign.Document("http://localhost:1"))
 	for second := range 360 {
+		if slices.Contains(redactAt, second) {
+			w.relay.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes", "--no-wait")
+		}
 		for i := range 3 {
 			_, _ = rand.Read(noise) // it never fails
 			senders[(3*second+i)%strangers].stream(foreign.Commit(atptest.Write{Path: "a.b.c/d", Record: atptest.Record(base64.StdEncoding.EncodeToString(noise))}).Frame)

@@ -36,7 +36,7 @@ func (l *Leader) reparkForErasure() error {
 	l.mu.Lock()
 	through := l.erasure.extents
 	l.mu.Unlock()
-	_, gone, err := l.repark(l.State.Pinned(through), l.State.ToRepark)
+	_, gone, err := l.repark(l.State.Pinned(through), l.toReparkApart)
 	return cmp.Or(l.letGoneGo(gone), err)
 }
 

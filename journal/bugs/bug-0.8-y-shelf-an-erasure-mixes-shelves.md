@@ -1,0 +1,17 @@
+# y-shelf/01: an erasure mixed shelves with parked commits
+
+**Found by** a model-run check of fixes, in `y-shelf`.
+
+**How it showed.** Four strangers filled their shelves, and an unrelated account was redacted. Another host's three parked commits became a `#sync`, in 9 of 9 runs. No release had this.
+
+**Cause.** The erasure moved parked commits and shelves into one extent, which was later let go whole.
+
+**Fix.** It moves them apart, as the move for room does.
+
+**Test.** `TestAnErasureLetsNoShelfDisplaceAParkedCommit`.
+
+**Cost.** In one of five simulated cases, set-aside commits that had been kept were let go: that is *crowded shelves*.
+
+## Seen and left
+
+`cluster rulings` leaves out a redaction with no DIDs (`starting/questions.go`). No fix was tried.
