@@ -114,7 +114,7 @@ func checkSpan(span *follow.Span) (*filter.Filter, error) {
 	switch cover := span.Selection.Cover; {
 	case span.After < 0 || span.Last <= span.After:
 		return nil, errors.New("the span has no seq")
-	case span.Selection.Detail != model.WithProofs && span.Selection.Detail != model.WithoutProofs:
+	case span.Selection.Detail != model.WithProofs && span.Selection.Detail != model.WithoutProofs || len(span.Selection.Proved) > 0:
 		return nil, errors.New("the span's detail is unknown")
 	case slices.ContainsFunc(cover, func(s model.Shard) bool { return s.Index >= s.Of || s.Of >= 1<<16 }) || len(model.CoverOf(cover...)) != len(cover):
 		return nil, errors.New("the span's shards are none that consumers could have")

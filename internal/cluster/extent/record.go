@@ -1,6 +1,6 @@
 // Package extent is how the other roles use stores: the record format, the
 // stores' calls, a writer that keeps copies, and a reader that finds a good one.
-// It looks inside a payload only to leave out the shards that a reader does not want.
+// It looks inside a payload only to leave out what a reader does not want.
 package extent
 
 import (

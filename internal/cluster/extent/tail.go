@@ -11,7 +11,8 @@ import (
 	"driftwood.example/driftwood/internal/system/wait"
 )
 
-// TailCall sends each record that is appended to an extent from now on. It ends once none comes for a while, or the caller falls behind.
+// TailCall sends each record that is appended to an extent from now on. From Version9 it heeds the selection, and At then
+// tells what a payload was cut from. It ends once none comes for a while, or the caller falls behind.
 var TailCall = rpc.Stream[ReadRequest, AppendRequest]{Name: "store.Tail", Lane: rpc.Live}
 
 // tailRest follows the end of a tail, before its extent gets another. So one that is of no use wastes few bytes.
@@ -29,47 +30,64 @@ type tails struct {
 
 // tail follows one extent on one store. The mutex of the tails guards it.
 type tail struct {
-	store   model.Node
-	end     context.CancelFunc
-	records []*AppendRequest // without gaps
-	asked   int              // so many of those have been asked for, or passed over
-	grown   chan struct{}    // nil once it has ended
+	store     model.Node
+	selection model.Selection
+	end       context.CancelFunc
+	records   []*AppendRequest // without gaps
+	asked     int              // so many of those have been asked for, or passed over
+	grown     chan struct{}    // nil once it has ended
 }
 
 // ReadRecent returns those of some live records that have been sent ahead, and has the later ones of their extents sent so.
 // Read gets the others, or tells why it cannot.
-func (r *Reader) ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, records []model.Location) map[model.Location]model.Payload {
+func (r *Reader) ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, records []model.Location, selection model.Selection) map[model.Location]model.Payload {
 	view, began := r.cluster.View(), time.Now()
 	payloads := make(map[model.Location]model.Payload, len(records))
 	for _, at := range records {
-		if t := r.tailOf(at.Extent, view, stores[at.Extent]); t != nil {
-			if payload := r.await(ctx, t, at, began); isAt(payload, at) {
-				payloads[at] = payload
-				r.repeats.answered(t.store.ID, len(payload), began)
+		if t := r.tailOf(at.Extent, view, stores[at.Extent], selection); t != nil {
+			if record := r.await(ctx, t, at, began); record != nil && t.confirms(record, at) {
+				payloads[at] = slices.Clip(record.Payload)
+				r.repeats.answered(t.store.ID, int(at.Length), began)
 			}
 		}
 	}
 	return payloads
 }
 
-// tailOf begins one if need be. It returns nil if no store is near and well.
-func (r *Reader) tailOf(id model.ExtentID, view *model.View, stores []model.NodeID) *tail {
+func (t *tail) confirms(record *AppendRequest, at model.Location) bool {
+	if t.selection.IsAll() {
+		return isAt(record.Payload, at)
+	}
+	return record.At == at
+}
+
+// tailOf returns one that brings a selection, and begins it if need be. It returns nil if no store is near and well.
+func (r *Reader) tailOf(id model.ExtentID, view *model.View, stores []model.NodeID, selection model.Selection) *tail {
 	r.tails.mu.Lock()
 	defer r.tails.mu.Unlock()
 	if t := r.tails.byExtent[id]; t != nil {
+		if t.store.Addr != r.net.Addr() && !t.selection.Equal(r.askedOf(t.store, selection)) {
+			t.end()
+		}
+		if !t.selection.Includes(selection) {
+			return nil
+		}
 		return t
 	}
 	store, found := r.ranking.nearest(view, stores, time.Now())
-	if !found || !r.repeats.hasSpare() {
+	if selection = r.askedOf(store, selection); store.Addr == r.net.Addr() {
+		selection = model.Selection{}
+	}
+	if !found || !r.repeats.hasSpare() || !selection.IsAll() && !view.Reached(model.Version9) {
 		return nil
 	}
 	ctx, end := context.WithCancel(context.Background())
-	t := &tail{store: store, end: end, grown: make(chan struct{})}
+	t := &tail{store: store, selection: selection, end: end, grown: make(chan struct{})}
 	r.tails.byExtent[id] = t
 	go func() {
 		defer r.tails.retire(id, t, r.repeats.wasted)
 		pipe, err := TailCall.Open(ctx, r.net, store.Addr)
-		if err != nil || pipe.Send(&ReadRequest{Store: store.ID, Extent: id}) != nil {
+		if err != nil || pipe.Send(&ReadRequest{Store: store.ID, Extent: id, Selection: selection}) != nil {
 			return
 		}
 		for {
@@ -82,10 +100,10 @@ func (r *Reader) tailOf(id model.ExtentID, view *model.View, stores []model.Node
 }
 
 // await waits for a record that is on its way, for as long as a read would before it turned to another store.
-func (r *Reader) await(ctx context.Context, t *tail, at model.Location, began time.Time) []byte {
-	payload, grown := r.tails.take(t, at)
+func (r *Reader) await(ctx context.Context, t *tail, at model.Location, began time.Time) *AppendRequest {
+	record, grown := r.tails.take(t, at)
 	if grown == nil {
-		return payload
+		return record
 	}
 	patience := r.ranking.patience(rpc.Live, at.Length)
 	if t.store.Zone != "" {
@@ -93,13 +111,13 @@ func (r *Reader) await(ctx context.Context, t *tail, at model.Location, began ti
 	}
 	prompt, cancel := context.WithDeadline(ctx, began.Add(patience))
 	defer cancel()
-	for ; grown != nil; payload, grown = r.tails.take(t, at) {
+	for ; grown != nil; record, grown = r.tails.take(t, at) {
 		if _, err := wait.Receive(prompt, grown); err != nil {
 			t.end()
 			return nil
 		}
 	}
-	return payload
+	return record
 }
 
 // add reports whether there is room for more.
@@ -112,8 +130,8 @@ func (all *tails) add(t *tail, record *AppendRequest) bool {
 	return all.unasked < all.limit
 }
 
-// take returns a payload, or a channel that is closed when it may have come, or neither.
-func (all *tails) take(t *tail, at model.Location) (payload []byte, grown <-chan struct{}) {
+// take returns a record, or a channel that is closed when it may have come, or neither.
+func (all *tails) take(t *tail, at model.Location) (record *AppendRequest, grown <-chan struct{}) {
 	// Blocks are read side by side, and two can share a record. So a few stay after they have been asked for.
 	const keptRecords, keptBytes = 8, 1 << 20
 	all.mu.Lock()
@@ -125,11 +143,11 @@ func (all *tails) take(t *tail, at model.Location) (payload []byte, grown <-chan
 	case i < 0 || t.records[i].At.Offset != at.Offset:
 		return nil, nil
 	}
-	payload = t.records[i].Payload
+	record = t.records[i]
 	all.pass(t, i+1)
 	old := max(i-keptRecords, slices.IndexFunc(t.records, func(r *AppendRequest) bool { return at.Offset-r.At.Offset <= keptBytes }))
 	t.records, t.asked = slices.Delete(t.records, 0, old), t.asked-old
-	return slices.Clip(payload), nil
+	return record, nil
 }
 
 func (all *tails) pass(t *tail, count int) {

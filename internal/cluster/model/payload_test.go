@@ -32,9 +32,9 @@ func TestCompressedPayloadsGiveTheSameEvents(t *testing.T) {
 	require.Less(t, len(packed), len(plain)*19/20)
 
 	for _, cover := range []model.Cover{nil, model.CoverOf(model.Shard{Index: 1, Of: 3})} {
-		want, err := plain.Narrow(cover)
+		want, err := plain.Narrow(model.Selection{Cover: cover})
 		require.NoError(t, err)
-		got, err := packed.Narrow(cover)
+		got, err := packed.Narrow(model.Selection{Cover: cover})
 		require.NoError(t, err)
 		for len(want) > 0 {
 			var a, b model.StoredEvent

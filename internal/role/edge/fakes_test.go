@@ -119,7 +119,7 @@ type fakeStores struct {
 	broken          atomic.Bool
 }
 
-func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations []model.Location, cover model.Cover, _ rpc.Lane) ([][]byte, error) {
+func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations []model.Location, selection model.Selection, _ rpc.Lane) ([][]byte, error) {
 	s.reads.Add(1)
 	s.log.payloadReads.Add(1)
 	s.log.mu.Lock()
@@ -133,8 +133,8 @@ func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations [
 			return nil, errors.New("no store has the record")
 		}
 		payload := s.log.payloads[at]
-		if len(cover) > 0 {
-			payload, _ = payload.Narrow(cover)
+		if !selection.IsAll() {
+			payload, _ = payload.Narrow(selection)
 		}
 		s.log.payloadBytes.Add(int64(len(payload)))
 		payloads = append(payloads, payload)
@@ -142,7 +142,7 @@ func (s *fakeStores) ReadShards(_ context.Context, _ []model.NodeID, locations [
 	return payloads, nil
 }
 
-func (*fakeStores) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+func (*fakeStores) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location, model.Selection) map[model.Location]model.Payload {
 	return nil
 }
 

@@ -33,7 +33,10 @@ func startSharing(t *testing.T, patience time.Duration) *sharing {
 		s.records = append(s.records, s.listen(t, "/subscribe", offerDeflate), s.listen(t, "/subscribe", offerNoContext), s.listen(t, "/subscribe?compress=true", ""))
 		s.frames = append(s.frames, s.listen(t, "/?compress=deflate", offerDeflate))
 	}
-	s.flow(t, 1, 1) // until every feed brings proofs
+	for _, e := range s.edges {
+		require.Eventually(t, func() bool { return e.feed.Check(time.Now()).Selection.IsAll() }, deadline, poll)
+	}
+	s.flow(t, 1, 1)
 	return s
 }
 

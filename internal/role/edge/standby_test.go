@@ -143,7 +143,7 @@ func TestASpareEdgeNarrowsItsFeedToItsFirstConsumer(t *testing.T) {
 		require.Eventually(t, func() bool {
 			b := child.cache.AtHand(render.Form{}, child.log.head()-1)
 			child.log.add(1, 5, 100)
-			return b != nil && isNarrow(b.Selection())
+			return b != nil && isNarrow(b.Selection)
 		}, deadline, balanceInterval, path)
 	}
 }

@@ -48,7 +48,7 @@ func (h *host) readShelf(ctx context.Context, r *triage.Rereading) (held int64, 
 	frames := page.Frames
 	for len(frames) > 0 && !r.Done() {
 		parts := firstParts(frames)
-		payloads, err := h.pipeline.shelves.ReadParts(ctx, page.Stores[parts[0].Location.Extent], parts, nil, rpc.Bulk)
+		payloads, err := h.pipeline.shelves.ReadParts(ctx, page.Stores[parts[0].Location.Extent], parts, model.Selection{}, rpc.Bulk)
 		for i := 0; err == nil && i < len(payloads); i++ {
 			var bytes int64
 			bytes, err = h.takeShelved(r, payloads[i], frames[i].Seq)

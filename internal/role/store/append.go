@@ -90,8 +90,7 @@ func (s *Store) writeRecords(pipe *appendPipe, marks chan<- mark) error {
 		if err := file.AppendBySync(request.At, request.Payload); err != nil {
 			return err
 		}
-		s.recent.add(request.At, request.Payload, time.Now())
-		s.tails.offer(request)
+		s.tails.offer(s.recent.add(request.At, request.Payload, time.Now()))
 		s.metrics.appended.Add(float64(request.At.Length))
 		marks <- mark{file: file, end: request.At.End()}
 	}

@@ -87,8 +87,8 @@ func (s *Store) readParts(request *extent.ReadRequest, caching disk.Caching) (re
 	reply = new(extent.ReadReply)
 	for _, p := range request.Parts {
 		at, events, size, err := s.readPart(p, caching)
-		if len(request.Cover) > 0 && err == nil {
-			events, err = events.Narrow(request.Cover)
+		if !request.IsAll() && err == nil {
+			events, err = events.Narrow(request.Selection)
 		}
 		if err != nil && reply.Count == 0 {
 			return nil, 0, err

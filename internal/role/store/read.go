@@ -18,9 +18,9 @@ const bulkReads = 2
 const smallReads, smallBytes = 16, 64 << 10
 
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	if payloads, length := s.recent.find(request); length > 0 && len(request.Parts) == 0 && s.accept(request.Store) == nil {
+	if wholes, length := s.recent.find(request); length > 0 && len(request.Parts) == 0 && s.accept(request.Store) == nil {
 		s.metrics.read.WithLabelValues("live").Add(float64(length))
-		return (&extent.ReadReply{Count: len(payloads), Payloads: payloads}).Narrow(request)
+		return extent.Answer(request, wholes)
 	}
 	return s.read(request, disk.Cached, "live")
 }
@@ -50,7 +50,7 @@ func (s *Store) read(request *extent.ReadRequest, caching disk.Caching, lane str
 	var read int
 	if len(request.Parts) > 0 {
 		parts, read, err = s.readParts(request, caching)
-	} else if len(request.Ranges) > 0 && len(request.Cover) == 0 {
+	} else if len(request.Ranges) > 0 && request.IsAll() {
 		lane = "scattered"
 		records, err = s.disk.ReadUnchecked(request.Extent, request.Ranges, request.Limit)
 	} else {

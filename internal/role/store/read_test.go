@@ -31,7 +31,7 @@ func TestAReadOfShardsGetsTheirEventsInTheirPlaces(t *testing.T) {
 	reader, stores := extent.NewReader(c.net, c.client), []model.NodeID{1}
 	cover := model.Cover{{Index: 1, Of: 4}, {Index: 0, Of: 6}}
 	for _, lane := range []rpc.Lane{rpc.Live, rpc.Bulk} {
-		payloads, err := reader.ReadShards(t.Context(), stores, locs, cover, lane)
+		payloads, err := reader.ReadShards(t.Context(), stores, locs, model.Selection{Cover: cover}, lane)
 		require.NoError(t, err)
 		for i, r := range records {
 			whole, narrow := model.Payload(r.payload), model.Payload(payloads[i])
@@ -50,7 +50,7 @@ func TestAReadOfShardsGetsTheirEventsInTheirPlaces(t *testing.T) {
 
 		other := locs[2]
 		other.Checksum++
-		_, err = reader.ReadShards(t.Context(), stores, []model.Location{other}, cover, lane)
+		_, err = reader.ReadShards(t.Context(), stores, []model.Location{other}, model.Selection{Cover: cover}, lane)
 		require.ErrorIs(t, err, extent.ErrCorrupt, "the store's record is not the one that was ordered")
 	}
 }
@@ -63,7 +63,7 @@ func TestRecordsAreSentAheadAndCountOnlyIfTheyAreTheOrderedOnes(t *testing.T) {
 		return c.wait([]record{{payload: payload, pending: w.Append(payload)}})[0]
 	}
 	read := func(at model.Location) []byte {
-		return reader.ReadRecent(t.Context(), map[model.ExtentID][]model.NodeID{at.Extent: {1}}, []model.Location{at})[at]
+		return reader.ReadRecent(t.Context(), map[model.ExtentID][]model.NodeID{at.Extent: {1}}, []model.Location{at}, model.Selection{})[at]
 	}
 	first := write()
 	require.Nil(t, read(first.at), "it was written before the tail began")
@@ -88,7 +88,7 @@ func TestAPartCostsItsOwnBytesAndIsNeverDamaged(t *testing.T) {
 		parts = append(parts, model.Part{Location: at, Skip: 198 - skip, Count: 2})
 	}
 	requireParts := func(parts []model.Part, lane rpc.Lane) {
-		got, err := reader.ReadParts(t.Context(), stores, parts, nil, lane)
+		got, err := reader.ReadParts(t.Context(), stores, parts, model.Selection{}, lane)
 		require.NoError(t, err)
 		for i, p := range parts {
 			want, _ := payload.Part(p.Skip, p.Count)
@@ -98,13 +98,13 @@ func TestAPartCostsItsOwnBytesAndIsNeverDamaged(t *testing.T) {
 	requireParts(parts, rpc.Live)
 	other := at
 	other.Checksum++
-	_, err := reader.ReadParts(t.Context(), stores, []model.Part{{Location: other, Count: 1}}, nil, rpc.Bulk)
+	_, err := reader.ReadParts(t.Context(), stores, []model.Part{{Location: other, Count: 1}}, model.Selection{}, rpc.Bulk)
 	require.ErrorIs(t, err, extent.ErrCorrupt)
 
 	c.flipByte(1, at)
 	damaged := 0
 	for i := range parts {
-		if _, err := reader.ReadParts(t.Context(), stores, parts[i:i+1], nil, rpc.Bulk); err != nil {
+		if _, err := reader.ReadParts(t.Context(), stores, parts[i:i+1], model.Selection{}, rpc.Bulk); err != nil {
 			require.ErrorIs(t, err, extent.ErrRotten)
 			damaged++
 		} else {

@@ -18,12 +18,12 @@ func TestRecentPayloadsAreBoundedInBytesAndAge(t *testing.T) {
 	add := func(i uint32) {
 		payload := make([]byte, size)
 		payload[0] = byte(i)
-		r.add(model.Location{Extent: 1, Offset: i * length}, payload, now)
+		r.add(model.Location{Extent: 1, Offset: i * length, Length: length}, payload, now)
 	}
 	find := func(from, count uint32) (firstBytes []byte) {
 		payloads, _ := r.find(&extent.ReadRequest{Extent: 1, Offset: from * length, Limit: count * length})
 		for _, payload := range payloads {
-			firstBytes = append(firstBytes, payload[0])
+			firstBytes = append(firstBytes, payload.Payload[0])
 		}
 		return firstBytes
 	}

@@ -25,7 +25,7 @@ type tails struct {
 
 type tail struct {
 	extent  model.ExtentID
-	records chan *extent.AppendRequest
+	records chan *arrival
 }
 
 func (all *tails) add(t tail) (remove func()) {
@@ -39,11 +39,11 @@ func (all *tails) add(t tail) (remove func()) {
 	}
 }
 
-func (all *tails) offer(record *extent.AppendRequest) {
+func (all *tails) offer(record *arrival) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.open = slices.DeleteFunc(all.open, func(t tail) (behind bool) {
-		if t.extent != record.At.Extent {
+		if t.extent != record.at.Extent {
 			return false
 		}
 		select {
@@ -64,7 +64,7 @@ func (s *Store) serveTail(ctx context.Context, pipe *rpc.Pipe[extent.AppendReque
 	if err != nil {
 		return err
 	}
-	t := tail{request.Extent, make(chan *extent.AppendRequest, tailBacklog)}
+	t := tail{request.Extent, make(chan *arrival, tailBacklog)}
 	defer s.tails.add(t)()
 	read, quiet := s.metrics.read.WithLabelValues("live"), time.NewTimer(tailQuiet)
 	for ; err == nil; quiet.Reset(tailQuiet) {
@@ -73,8 +73,14 @@ func (s *Store) serveTail(ctx context.Context, pipe *rpc.Pipe[extent.AppendReque
 			if !open {
 				return nil
 			}
-			read.Add(float64(record.At.Length))
-			err = pipe.Send(record)
+			read.Add(float64(record.at.Length))
+			sent := &extent.AppendRequest{At: record.at, Payload: record.Payload}
+			if !request.IsAll() {
+				sent.Payload, sent.At, err = record.Narrow(request.Selection, record.at.Extent, record.at.Offset)
+			}
+			if err == nil {
+				err = pipe.Send(sent)
+			}
 		case <-quiet.C:
 			return nil
 		case <-s.stopped:

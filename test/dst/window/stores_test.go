@@ -258,7 +258,7 @@ func (w *world) records(from []model.NodeID, id model.ExtentID) disk.Fetch {
 }
 
 // ReadShards implements assemble.Stores.
-func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []model.Location, _ model.Cover, _ rpc.Lane) (payloads [][]byte, err error) {
+func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []model.Location, _ model.Selection, _ rpc.Lane) (payloads [][]byte, err error) {
 	for _, at := range locations {
 		record, err := w.records(from, at.Extent)(at.Offset, at.Length)
 		if err != nil {
@@ -270,7 +270,7 @@ func (w *world) ReadShards(_ context.Context, from []model.NodeID, locations []m
 }
 
 // ReadParts implements assemble.Stores.
-func (w *world) ReadParts(_ context.Context, from []model.NodeID, parts []model.Part, _ model.Cover, _ rpc.Lane) (payloads [][]byte, err error) {
+func (w *world) ReadParts(_ context.Context, from []model.NodeID, parts []model.Part, _ model.Selection, _ rpc.Lane) (payloads [][]byte, err error) {
 	for _, p := range parts {
 		record, err := w.records(from, p.Location.Extent)(p.Location.Offset, p.Location.Length)
 		if err == nil {
@@ -284,7 +284,7 @@ func (w *world) ReadParts(_ context.Context, from []model.NodeID, parts []model.
 	return payloads, nil
 }
 
-func (*world) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+func (*world) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location, model.Selection) map[model.Location]model.Payload {
 	return nil
 }
 

@@ -193,7 +193,7 @@ func (wr *writer) submit(place placement.Placed[*batch]) bool {
 type records struct{ *world }
 
 func (w records) Read(at model.Location) (model.Payload, error) {
-	payloads, err := w.ReadShards(w.t.Context(), w.leader.StoresOf(at.Extent), []model.Location{at}, nil, 0)
+	payloads, err := w.ReadShards(w.t.Context(), w.leader.StoresOf(at.Extent), []model.Location{at}, model.Selection{}, 0)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/cluster/segment"
 	"driftwood.example/driftwood/internal/outside/archive"
-	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/system/files"
 )
 
@@ -24,12 +23,12 @@ var ErrTrimmed = rpc.NewError("the events have expired")
 
 // Stores reads extents. An *extent.Reader is one.
 type Stores interface {
-	// ReadShards reads records of one extent, given in rising order. It may leave out the frames of events outside the cover.
-	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, cover model.Cover, lane rpc.Lane) ([][]byte, error)
+	// ReadShards reads records of one extent, given in rising order. It may leave out whatever is not selected.
+	ReadShards(ctx context.Context, stores []model.NodeID, locations []model.Location, selection model.Selection, lane rpc.Lane) ([][]byte, error)
 	// ReadParts is ReadShards for some of the events of each record.
-	ReadParts(ctx context.Context, stores []model.NodeID, parts []model.Part, cover model.Cover, lane rpc.Lane) ([][]byte, error)
+	ReadParts(ctx context.Context, stores []model.NodeID, parts []model.Part, selection model.Selection, lane rpc.Lane) ([][]byte, error)
 	// ReadRecent returns those of some live records that need no read.
-	ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, locations []model.Location) map[model.Location]model.Payload
+	ReadRecent(ctx context.Context, stores map[model.ExtentID][]model.NodeID, locations []model.Location, selection model.Selection) map[model.Location]model.Payload
 	// ReadPaged reads a range of a segment's file.
 	ReadPaged(ctx context.Context, stores []model.NodeID, id model.ExtentID, offset, length uint32) ([]byte, error)
 	// ReadUnchecked reads several small ones, which may come damaged.
@@ -82,21 +81,11 @@ type events func(visit func(segment.Event) error) error
 
 // fetch reads a plan's events that are in the cover. Their redactions are yet to be made.
 func (a *Assembler) fetch(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (events, error) {
-	each, _, err := a.fetchForFraming(ctx, plan, selection, lane)
-	return each, err
-}
-
-// fetchForFraming is fetch, and also returns the way to a framer that suits the events.
-func (a *Assembler) fetchForFraming(ctx context.Context, plan Plan, selection model.Selection, lane rpc.Lane) (each events, newFramer func() *block.Framer, err error) {
 	if plan.Segment != nil {
-		each, err = a.fetchBlock(ctx, plan, selection)
-		return each, block.NewFramer, err
+		return a.fetchBlock(ctx, plan, selection)
 	}
-	payloads, err := a.readPayloads(ctx, plan, selection.Cover, lane)
-	each = func(visit func(segment.Event) error) error {
-		return eachInRecords(plan, payloads, selection.Cover, visit)
-	}
-	return each, func() *block.Framer { return block.NewFramerFor(measure(plan, payloads, selection.Cover)) }, err
+	payloads, err := a.readPayloads(ctx, plan, selection, lane)
+	return payloads.events(plan, selection.Cover), err
 }
 
 // BucketReads is how many replays may have under way.

@@ -26,7 +26,7 @@ func (*alternating) ReadShards(context.Context, []model.NodeID, []model.Location
 	return nil, extent.ErrGone
 }
 
-func (*alternating) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+func (*alternating) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location, model.Selection) map[model.Location]model.Payload {
 	return nil
 }
 

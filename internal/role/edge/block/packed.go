@@ -59,11 +59,11 @@ func (all *Events) UnmarshalBinary(data []byte) error {
 
 // AsItIs takes twice the bytes that Pack does, and no work at either end.
 func (b *Block) AsItIs() Packed {
-	return Packed{Head: b.head(b.Cover), Records: b.Data, Table: &Table{b.Events, b.AsideBytes}}
+	return Packed{Head: b.head(b.Selection), Records: b.Data, Table: &Table{b.Events, b.AsideBytes}}
 }
 
-func (b *Block) head(cover model.Cover) Block {
-	return Block{After: b.After, Last: b.Last, Cover: cover, Detail: b.Detail, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}
+func (b *Block) head(selection model.Selection) Block {
+	return Block{After: b.After, Last: b.Last, Selection: selection, Redactions: b.Redactions, LastMicros: b.LastMicros, SpacedFrom: b.SpacedFrom}
 }
 
 var encoders = sync.Pool{New: func() any { return new(segment.Encoder) }}
@@ -72,13 +72,29 @@ const seqKey = "\x63seq"
 
 var pieceMark = []byte(event.PieceMark)
 
-// Pack compresses the block's events that lie in a cover, which the block's own must include.
-func (b *Block) Pack(cover model.Cover) (Packed, error) {
+// Pack compresses a selection of the block, which its own must include.
+func (b *Block) Pack(selection model.Selection) (Packed, error) {
+	if b.Packed != nil && selection.Cover.Includes(b.Cover) && (!selection.HasProofs() || selection.Includes(b.Selection)) {
+		p, err := b.Packed()
+		return p.only(selection), err
+	}
+	return b.pack(selection)
+}
+
+// PackOnce has a live block packed once for all who select the whole of it, or its records.
+func (b *Block) PackOnce() {
+	if b.Packed == nil {
+		b.Packed = sync.OnceValues(func() (Packed, error) { return b.pack(b.Selection) })
+	}
+}
+
+func (b *Block) pack(selection model.Selection) (Packed, error) {
+	var cutter Cutter
 	encoder := encoders.Get().(*segment.Encoder)
 	defer encoders.Put(encoder)
 	asides := b.Asides()
 	for i, ev := range b.Events {
-		if !cover.Has(ev.ShardKey) {
+		if !selection.Cover.Has(ev.ShardKey) {
 			continue
 		}
 		stored := model.StoredEvent{Before: pieceMark, ShardKey: ev.ShardKey}
@@ -89,14 +105,17 @@ func (b *Block) Pack(cover model.Cover) (Packed, error) {
 				return Packed{}, err
 			}
 		}
+		if selection.HasProofs() && !selection.Proves(ev.ShardKey) {
+			stored = cutter.Lean(stored)
+		}
 		if aside := asides[ev.Seq]; aside != nil {
 			stored.After = slices.Concat(stored.After, aside)
 		}
 		encoder.Add(segment.Event{Seq: ev.Seq, Time: ev.Time, Wall: ev.Micros, StoredEvent: stored})
 	}
-	p := Packed{Head: b.head(cover)}
+	p := Packed{Head: b.head(selection)}
 	p.Records, p.Proofs = encoder.Finish()
-	return p.Only(b.Detail), nil
+	return p.only(selection), nil
 }
 
 // cutAtSeq may find an earlier match. That does no harm, since the seq is written back where it was cut out.
@@ -109,34 +128,43 @@ func cutAtSeq(frame []byte, seq model.Seq) (before, after []byte, err error) {
 	return frame[:at+len(seqKey)], frame[at+len(field):], nil
 }
 
-// Lean returns a block of frames without their proofs.
-func (b *Block) Lean() *Block {
-	if b.Detail == model.WithoutProofs {
-		return b
-	}
-	var parts event.Parts
-	var rest []byte
-	f, head := NewFramer(), b.head(b.Cover)
-	for i, ev := range b.Events {
-		frame := b.Frame(i)
-		switch before, after, err := cutAtSeq(frame, ev.Seq); {
-		case frame == nil:
-			f.Add(ev, 0, false)
-		case err != nil || !parts.Load(before, after):
-			f.Add(ev, ws.OpBinary, false, frame)
-		default:
-			rest = parts.AppendWithoutProof(rest[:0])
-			f.Add(ev, ws.OpBinary, false, frame[:len(frame)-len(after)], rest)
-		}
-	}
-	head.Detail, f.asides = model.WithoutProofs, b.Data[int64(len(b.Data))-b.AsideBytes:]
-	return f.Finish(head)
+// Cutter takes proofs out of commits. The zero value is ready.
+type Cutter struct {
+	parts event.Parts
+	after []byte
 }
 
-// Only leaves out the proofs, unless the detail needs them.
-func (p Packed) Only(detail model.Detail) Packed {
-	if detail == model.WithoutProofs {
-		p.Head.Detail, p.Proofs = detail, nil
+// Lean returns an event without its proof. It is valid until the next call.
+func (c *Cutter) Lean(ev model.StoredEvent) model.StoredEvent {
+	if c.parts.Load(ev.Before, ev.After) {
+		c.after = c.parts.AppendWithoutProof(c.after[:0])
+		ev.After = c.after
+	}
+	return ev
+}
+
+// Cut returns a block of frames with only the proofs of a selection, which has the block's cover.
+func (b *Block) Cut(selection model.Selection) *Block {
+	var cutter Cutter
+	f := NewFramer()
+	for i, ev := range b.Events {
+		frame := b.Frame(i)
+		if frame == nil {
+			f.Add(ev, 0, false)
+		} else if before, after, err := cutAtSeq(frame, ev.Seq); err != nil || selection.Proves(ev.ShardKey) {
+			f.Add(ev, ws.OpBinary, false, frame)
+		} else {
+			f.Add(ev, ws.OpBinary, false, frame[:len(frame)-len(after)], cutter.Lean(model.StoredEvent{Before: before, After: after}).After)
+		}
+	}
+	f.asides = b.Data[int64(len(b.Data))-b.AsideBytes:]
+	return f.Finish(b.head(selection))
+}
+
+// only leaves out the proofs if none is selected.
+func (p Packed) only(selection model.Selection) Packed {
+	if !selection.HasProofs() {
+		p.Head.Selection, p.Proofs = p.Head.Lean(), nil
 	}
 	return p
 }

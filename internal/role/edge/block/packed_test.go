@@ -35,19 +35,20 @@ func sampleBlock(t testing.TB) (whole *Block, lean [][]byte) {
 
 func TestAPackedBlockIsSmallerAndUnpacksExactly(t *testing.T) {
 	whole, lean := sampleBlock(t)
-	packed, err := whole.Pack(nil)
+	packed, err := whole.Pack(model.Selection{})
 	require.NoError(t, err)
 	require.Less(t, len(packed.Records)+len(packed.Proofs), len(whole.Data)*6/10)
 	again, err := packed.Unpack()
 	require.NoError(t, err)
 	require.Equal(t, whole, again)
 
-	packed = packed.Only(model.WithoutProofs)
+	packed, err = whole.Pack(whole.Lean())
+	require.NoError(t, err)
 	require.Less(t, len(packed.Records)+len(packed.Proofs), len(whole.Data)/15)
 	records, err := packed.Unpack()
 	require.NoError(t, err)
 	require.Equal(t, model.WithoutProofs, records.Detail)
-	require.Equal(t, records, whole.Lean())
+	require.Equal(t, records, whole.Cut(whole.Lean()))
 	require.Less(t, len(records.Data), len(whole.Data)/4)
 	for i := range lean {
 		require.Equal(t, lean[i], records.Frame(i))
@@ -72,12 +73,12 @@ func FuzzEventsTravelWhole(f *testing.F) {
 
 func BenchmarkPackedBlock(b *testing.B) {
 	whole, _ := sampleBlock(b)
-	packed, err := whole.Pack(nil)
+	packed, err := whole.Pack(model.Selection{})
 	require.NoError(b, err)
 	for name, step := range map[string]func() error{
-		"pack":           func() error { _, err := whole.Pack(nil); return err },
+		"pack":           func() error { _, err := whole.Pack(model.Selection{}); return err },
 		"unpack":         func() error { _, err := packed.Unpack(); return err },
-		"unpack records": func() error { _, err := packed.Only(model.WithoutProofs).Unpack(); return err },
+		"unpack records": func() error { _, err := packed.only(whole.Lean()).Unpack(); return err },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -149,7 +149,7 @@ func (q *queue) oldest() *entry { return q.Front().Value.(*entry) }
 
 // Append adds a block of frames from the live feed.
 func (c *Cache) Append(b *block.Block) {
-	e := newEntry(render.Form{}, b.After, b.Last, b.Selection())
+	e := newEntry(render.Form{}, b.After, b.Last, b.Selection)
 	c.mu.Lock()
 	c.put(e)
 	c.mu.Unlock()

@@ -32,7 +32,7 @@ type slowLog struct {
 	begun, running atomic.Int64
 }
 
-func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Location, _ model.Cover, _ rpc.Lane) ([][]byte, error) {
+func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Location, _ model.Selection, _ rpc.Lane) ([][]byte, error) {
 	l.begun.Add(1)
 	l.running.Add(1)
 	defer l.running.Add(-1)
@@ -44,7 +44,7 @@ func (l *slowLog) ReadShards(ctx context.Context, _ []model.NodeID, _ []model.Lo
 	}
 }
 
-func (*slowLog) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location) map[model.Location]model.Payload {
+func (*slowLog) ReadRecent(context.Context, map[model.ExtentID][]model.NodeID, []model.Location, model.Selection) map[model.Location]model.Payload {
 	return nil
 }
 
@@ -81,7 +81,7 @@ func cacheWith(t *testing.T, log assemble.Stores, bucket *archive.Archive, bytes
 }
 
 func reader(ctx context.Context, c *Cache) *Reader {
-	return c.Reader(ctx, Needs{Cover: func() model.Cover { return nil }})
+	return c.Reader(ctx, Needs{Demand: func() model.Selection { return model.Selection{} }})
 }
 
 // read takes so many pieces, and returns how long that took.

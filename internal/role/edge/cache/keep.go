@@ -109,5 +109,5 @@ func (c *Cache) unfiled() map[render.Form][][]*block.Block {
 }
 
 func (e *entry) continues(before *entry) bool {
-	return e.seqs.After == before.seqs.Last && e.selection.Includes(before.selection) && before.selection.Includes(e.selection)
+	return e.seqs.After == before.seqs.Last && e.block.Equal(before.block.Selection)
 }

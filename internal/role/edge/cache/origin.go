@@ -22,6 +22,7 @@ type Replay interface {
 }
 
 func (c *Cache) beginReplay(ctx context.Context, selection model.Selection) Replay {
+	selection = selection.Uniform()
 	if c.config.Origin != nil {
 		return c.config.Origin.Begin(ctx, selection, c.Redactions)
 	}

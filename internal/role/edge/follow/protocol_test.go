@@ -80,7 +80,7 @@ func TestWhatThisVersionOnceWroteIsStillReadAlike(t *testing.T) {
 	name := "testdata/version" + Version + ".cbor"
 	if *begin {
 		b := newBlock(t)
-		packed, err := b.Pack(nil)
+		packed, err := b.Pack(model.Selection{})
 		require.NoError(t, err)
 		part := Part{Head: &packed.Head, Records: packed.Records, Proofs: packed.Proofs}
 		require.NoError(t, os.WriteFile(name, slices.Concat(codec.Marshal(newSample()), codec.Marshal(part), codec.Marshal(unpacked{b.Data, b.Events})), 0o600))

@@ -53,7 +53,7 @@ func packHeaders(p *codec.Packer, headers *[]header) {
 
 // encode appends a page's bytes to an empty buffer.
 func encode(buffer []byte, blocks []*block.Block) (*Page, []byte) {
-	p := &Page{seqs: model.SeqRange{After: blocks[0].After, Last: blocks[len(blocks)-1].Last}, Selection: blocks[0].Selection()}
+	p := &Page{seqs: model.SeqRange{After: blocks[0].After, Last: blocks[len(blocks)-1].Last}, Selection: blocks[0].Selection}
 	headers := make([]header, len(blocks))
 	for i, b := range blocks {
 		events, subjects, mentions := recast[byte](b.Events), recast[byte](b.Subjects), recast[byte](b.Mentions)
@@ -89,7 +89,7 @@ func (p *Page) read(size int) ([]*block.Block, error) {
 	blocks := make([]*block.Block, len(headers))
 	for i := range headers {
 		h := &headers[i]
-		h.Cover, h.Detail, h.Redactions = p.Selection.Cover, p.Selection.Detail, max(h.Redactions, shows)
+		h.Selection, h.Redactions = p.Selection, max(h.Redactions, shows)
 		h.Events, h.Subjects = recast[block.Event](tables[:h.events]), recast[block.Subject](tables[h.events:][:h.subjects])
 		tables = tables[h.events+h.subjects:]
 		h.Mentions, tables = recast[block.Mention](tables[:h.mentions]), tables[h.mentions:]

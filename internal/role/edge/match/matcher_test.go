@@ -45,7 +45,7 @@ func newLog() (*testLog, *Matcher) {
 		defer l.mu.Unlock()
 		b := l.blocks[after]
 		if b != nil && !form.Records {
-			return &block.Block{After: b.After, Last: b.Last, Cover: b.Cover, Events: b.Events}
+			return &block.Block{After: b.After, Last: b.Last, Selection: b.Selection, Events: b.Events}
 		}
 		return b
 	}, func() time.Duration { return time.Duration(l.Head()%3) * time.Microsecond })
@@ -70,7 +70,7 @@ func (l *testLog) Later(after model.Seq) <-chan struct{} {
 func (l *testLog) add(cover model.Cover, rows ...row) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f, b := block.NewFramer(), block.Block{After: l.head, Last: l.head + model.Seq(len(rows)) + 1, Cover: cover}
+	f, b := block.NewFramer(), block.Block{After: l.head, Last: l.head + model.Seq(len(rows)) + 1, Selection: model.Selection{Cover: cover}}
 	for i, r := range rows {
 		key, account := filter.Hash([]byte(r.author))
 		ev, about := block.Event{Seq: b.After + 1 + model.Seq(i), ShardKey: key}, block.Subject{Account: account, Size: uint32(r.size)}

@@ -70,7 +70,7 @@ func (s search) make(l *leg, form render.Form) (*round, error) {
 		events []*segment.Event
 	}
 	head := block.Block{
-		After: l.After, Last: last, Cover: s.selection.Cover, Detail: s.selection.Detail,
+		After: l.After, Last: last, Selection: s.selection,
 		Redactions: s.redactions.Made, SpacedFrom: l.rows[0].bounds.Dating.SpacedFrom,
 	}
 	var pieces []piece

@@ -32,8 +32,8 @@ var (
 	errNoEvents = errors.New("the origin has not sent the events")
 )
 
-// Follow brings the whole feed, whatever the cover.
-func (o *Origin) Follow(ctx context.Context, after model.Seq, _ model.Cover, deliver func(*assemble.Update) error) error {
+// Follow brings the whole feed, whatever the selection.
+func (o *Origin) Follow(ctx context.Context, after model.Seq, _ model.Selection, deliver func(*assemble.Update) error) error {
 	defer wait.Sleep(ctx, wordInterval) // the feed would call again at once
 	s, err := o.held()
 	if err != nil {
@@ -93,7 +93,7 @@ func (o *Origin) fetch(ctx context.Context, span follow.Span) (func(work.Class) 
 	}
 	span.History = s.word.History
 	var parts []*follow.Part
-	head := block.Block{After: span.After, Last: span.After, Cover: span.Selection.Cover, Detail: span.Selection.Detail, Redactions: math.MaxUint64}
+	head := block.Block{After: span.After, Last: span.After, Selection: span.Selection, Redactions: math.MaxUint64}
 	err = each(ctx, o.Link, follow.Events, span, readPatience, func(part *follow.Part) error {
 		switch b := part.Head; {
 		case part.Expired:
@@ -101,7 +101,7 @@ func (o *Origin) fetch(ctx context.Context, span follow.Span) (func(work.Class) 
 		case part.Lost != nil:
 			return model.LostError{SeqRange: *part.Lost}
 		case b == nil:
-		case b.After > head.Last || b.Last <= head.Last || !b.Selection().Includes(span.Selection):
+		case b.After > head.Last || b.Last <= head.Last || !b.Includes(span.Selection):
 			return fmt.Errorf("the origin's block of seqs %d to %d does not continue from %d", b.After+1, b.Last, head.Last)
 		default:
 			head.Last, head.LastMicros, head.SpacedFrom, head.Redactions = b.Last, b.LastMicros, b.SpacedFrom, min(head.Redactions, b.Redactions)

@@ -90,9 +90,9 @@ func TestNoOtherFeedShowsAPiece(t *testing.T) {
 
 func TestPiecesPassBetweenEdges(t *testing.T) {
 	source, form := story(t, atptest.NewAccount("alice")), Form{Records: true, V2: true}
-	packed, err := source.Pack(nil)
+	packed, err := source.Pack(model.Selection{}.Lean())
 	require.NoError(t, err)
-	child, err := packed.Only(model.WithoutProofs).Unpack()
+	child, err := packed.Unpack()
 	require.NoError(t, err)
 	assert.Equal(t, texts(t, source, form), texts(t, child, form))
 }
