@@ -22,7 +22,7 @@ type alternating struct {
 	looks atomic.Int32
 }
 
-func (*alternating) ReadShards(context.Context, []model.NodeID, []model.Location, model.Cover, rpc.Lane) ([][]byte, error) {
+func (*alternating) ReadShards(context.Context, []model.NodeID, []model.Location, model.Selection, rpc.Lane) ([][]byte, error) {
 	return nil, extent.ErrGone
 }
 
