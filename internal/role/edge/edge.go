@@ -164,6 +164,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	})
 	share.Lend(config.Net, e.feed.AtHand)
 	askReach.Handle(config.Net, e.reach)
+	askFramed.Handle(config.Net, func(context.Context, *control.None) (*int, error) { return new(e.streams.Framed()), nil })
 	return e
 }
 

@@ -143,7 +143,10 @@ func TestEdgesThatAllLackALeaderCloseNobody(t *testing.T) {
 func TestAnEdgeThatIsStuckWhileAPeerGoesOnClosesItsConsumers(t *testing.T) {
 	t.Parallel()
 	edges := startTree(t, 3, deadline, func(s *setup) { s.maxStuck = defaultTuning.maxStuck })
-	c := edges[0].connect(t, "shard=0/2", 0) // an edge with a part of the feed turns to no other
+	for _, peer := range edges[1:] { // or it would take the feed from there
+		parentFaults["hangs"](peer)
+	}
+	c := edges[0].connect(t, "shard=0/2", 0)
 	edges[0].stores.broken.Store(true)
 	start := time.Now()
 	c.log.add(1, 5, 100)

@@ -136,14 +136,19 @@ func TestASpareEdgeNarrowsItsFeedToItsFirstConsumer(t *testing.T) {
 		"/?shard=0/4": func(s model.Selection) bool { return len(s.Cover) > 0 },
 		"/subscribe":  func(s model.Selection) bool { return s.Detail == model.WithoutProofs },
 	} {
-		child := &world{testEdge: startTree(t, 5, deadline, lingering(balanceInterval))[3]}
+		edges := startTree(t, 3, deadline, lingering(balanceInterval))
+		child := &world{testEdge: edges[2]}
+		for range standbyCrowd {
+			edges[0].connect(t, "", 0)
+		}
+		child.log.add(1, 5, 100)
 		child.log.consumers.Store(standbyCrowd)
 		child.awaitFeed(t, true)
+		require.Eventually(t, func() bool { s := child.feed.Check(time.Now()); return s.Last > 0 && s.Selection.IsAll() }, deadline, poll)
 		child.listen(t, path, "")
 		require.Eventually(t, func() bool {
-			b := child.cache.AtHand(render.Form{}, child.log.head()-1)
 			child.log.add(1, 5, 100)
-			return b != nil && isNarrow(b.Selection)
+			return isNarrow(child.feed.Check(time.Now()).Selection)
 		}, deadline, balanceInterval, path)
 	}
 }

@@ -29,12 +29,10 @@ type Plan struct {
 
 // Size is about how much memory the plan's block takes.
 func (p Plan) Size(selection model.Selection) int64 {
-	const recordsShare = 0.3 // a little above that of real frames
-	share := selection.Cover.Share()
-	if p.Records == nil && selection.Detail == model.WithoutProofs {
-		share *= recordsShare
+	if p.Records != nil { // it keeps the proofs that come anyway
+		selection = selection.Full()
 	}
-	return int64(share * float64(p.Bytes))
+	return int64(selection.Uniform().Share() * float64(p.Bytes))
 }
 
 // Until returns the part of the plan that ends at or before last.

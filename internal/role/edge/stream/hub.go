@@ -78,7 +78,7 @@ type Hub struct {
 	matchers        map[render.Form]*match.Matcher
 	halt            atomic.Pointer[string]
 	heads           pace.Heads // only the census uses it
-	count           atomic.Int64
+	count, framed   atomic.Int64
 	served          atomic.Int64 // the rank of the last write to a live consumer
 	takers          takers
 	busy            [writeSizes]atomic.Int64 // consumers, by their last write at the head between the last two censuses
@@ -120,9 +120,15 @@ func (h *Hub) pause(after writeSize) time.Duration {
 // Count is the number of consumers.
 func (h *Hub) Count() int { return int(h.count.Load()) }
 
+// Framed is the number of those that take frames.
+func (h *Hub) Framed() int { return int(h.framed.Load()) }
+
 func (h *Hub) add(c *Consumer) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if !h.consumers[c] && !c.Form.Records {
+		h.framed.Add(1)
+	}
 	h.consumers[c] = true
 	h.count.Store(int64(len(h.consumers)))
 }
@@ -130,6 +136,9 @@ func (h *Hub) add(c *Consumer) {
 func (h *Hub) remove(c *Consumer) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.consumers[c] && !c.Form.Records {
+		h.framed.Add(-1)
+	}
 	delete(h.consumers, c)
 	h.count.Store(int64(len(h.consumers)))
 }

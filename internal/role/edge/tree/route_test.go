@@ -39,7 +39,7 @@ func play(length time.Duration, lag func(at time.Duration, source Source) time.D
 		}
 		streams, out.worst = open, max(out.worst, at-time.Duration(ring)*ms)
 		out.doubling += tick * time.Duration(len(open)-1)
-		route.Observe(now, at-time.Duration(streams[route.Source()].Sent)*ms, func(source Source) Stream { return streams[source] })
+		route.Observe(now, at-time.Duration(streams[route.Source()].Sent)*ms, 0, func(source Source) Stream { return streams[source] })
 		if route.Source() != out.sources[len(out.sources)-1] {
 			out.sources = append(out.sources, route.Source())
 		}
@@ -97,7 +97,17 @@ func TestARootThatGetsNothingFromAPeerGoesBackToStoresThatAreSlowToBegin(t *test
 	route.Fail(Stores, now)
 	for range time.Second / tick {
 		now = now.Add(tick)
-		route.Observe(now, time.Second, func(source Source) Stream { return Stream{Heard: now, Sent: 7, Alive: source != Stores} })
+		route.Observe(now, time.Second, time.Second, func(source Source) Stream { return Stream{Heard: now, Sent: 7, Alive: source != Stores} })
 	}
 	require.Equal(t, Stores, route.Source())
+}
+
+func TestAnEdgeThatAssemblesAPartRacesOnlyStoresThatGiveNothing(t *testing.T) {
+	route, now := Route{Patience: Patience}, time.Unix(1000, 0)
+	route.Move(UpstreamOf(1, edges(3), 0.4), now)
+	stream := func(Source) Stream { return Stream{Heard: now, Alive: true} }
+	route.Observe(now, 5*time.Second, 300*ms, stream)
+	require.Equal(t, []Source{Stores}, route.Open())
+	route.Observe(now, 500*ms, 500*ms, stream)
+	require.Equal(t, []Source{Stores, "2"}, route.Open())
 }

@@ -62,10 +62,6 @@ func TestFewEdgesAssembleTheirOwnShards(t *testing.T) {
 	}
 }
 
-func TestARootWithAShardDoesNotRaceTheOthers(t *testing.T) {
-	require.Equal(t, []Source{Stores}, UpstreamOf(1, edges(6), 0.5).Sources)
-}
-
 func TestNoEdgeFollowsOneOfAnotherZone(t *testing.T) {
 	view := edges(60)
 	for i := range view.Nodes {

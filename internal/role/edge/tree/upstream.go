@@ -29,6 +29,8 @@ const Stores Source = ""
 type Upstream struct {
 	Depth   int      // 0 for an edge that assembles
 	Sources []Source // best first; never empty
+	// Partial is set if it assembles a part of the feed. Any other source would first have to fetch that part too.
+	Partial bool
 }
 
 // UpstreamOf lays each zone's edges out level by level, in the order of their ids, but voters last, since every event
@@ -62,13 +64,9 @@ func UpstreamOf(self model.NodeID, view *model.View, share float64) Upstream {
 	if edges == Roots+1 { // packing the feed for one child would cost more than its reads
 		depth = 0
 	}
-	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
-		// A root with a part of the feed does not race the others: each would have to fetch that part too.
-		if depth > 0 || share <= mayAssemble[1] {
-			return Upstream{Sources: []Source{Stores}}
-		}
+	if depth == 0 {
 		roots := slices.Concat(after, before)
-		return Upstream{Sources: append([]Source{Stores}, roots[:min(len(roots), Roots-1)]...)}
+		return Upstream{Sources: append([]Source{Stores}, roots[:min(len(roots), Roots-1)]...), Partial: share < 1}
 	}
 	// Neighbours in a level descend from different roots, so a root's trouble
 	// never reaches all three choices. Siblings scatter when their parent fails.
@@ -76,6 +74,9 @@ func UpstreamOf(self model.NodeID, view *model.View, share float64) Upstream {
 	sources := []Source{above[parent]}
 	for step := 1; step < Roots; step++ {
 		sources = append(sources, above[(parent+step+Roots*sibling)%len(above)])
+	}
+	if depth < len(mayAssemble) && share <= mayAssemble[depth] {
+		return Upstream{Sources: append([]Source{Stores}, sources...), Partial: true}
 	}
 	if depth == 1 {
 		if sibling%2 == 1 {
