@@ -18,6 +18,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | [one-rule-for-deletion](one-rule-for-deletion.md) | When a file may go |
 | [one-window](one-window.md) | How consumers set the pace of hosts that catch up |
 | [load-or-fault](load-or-fault.md) | When work moves off a slow node |
+| [shares](shares.md) | How much of the work each node carries |
 | [version-9](version-9.md) | How a stored format changes |
 
 ## All entries
@@ -29,7 +30,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | Reading hosts | [hosts-from-a-list](hosts-from-a-list.md), [resuming-a-stream](resuming-a-stream.md), [the-shelf](the-shelf.md), [ingest](ingest.md), [dormant-hosts](dormant-hosts.md), [positions-are-seqs](positions-are-seqs.md), [quiet-hosts](quiet-hosts.md), [quiet-hosts-in-the-soak](quiet-hosts-in-the-soak.md), [mover](mover.md), [switching](switching.md) |
 | Accounts and repair | [ceilings-by-date](ceilings-by-date.md), [only-heads-count](only-heads-count.md), [bounds-on-excuses](bounds-on-excuses.md), [histories-that-look-alike](histories-that-look-alike.md), [stranded-commits](stranded-commits.md), [what-no-event-shows](what-no-event-shows.md), [dates-only-ask](dates-only-ask.md), [told-and-seen](told-and-seen.md), [the-tied-millisecond](the-tied-millisecond.md), [unseen-moves](unseen-moves.md), [first-lookups](first-lookups.md), [repair](repair.md), [held-commits](held-commits.md), [sweeps](sweeps.md), [pacing-large-exports](pacing-large-exports.md), [what-consumers-are-owed](what-consumers-are-owed.md), [account-state](account-state.md), [state-parts](state-parts.md), [account-table](account-table.md) |
 | The directory | [identity-files](identity-files.md), [one-poll](one-poll.md), [directory-budget](directory-budget.md), [calm-beat](calm-beat.md), [long-pages](long-pages.md), [directory-feed](directory-feed.md), [directory-limits](directory-limits.md), [fence-without-pongs](fence-without-pongs.md), [set-aside](set-aside.md), [waiting-for-audit-logs](waiting-for-audit-logs.md), [doubting-the-directory](doubting-the-directory.md) |
-| Consensus and failures | [three-regions](three-regions.md), [load-or-fault](load-or-fault.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [waits-of-a-cold-start](waits-of-a-cold-start.md), [version-8](version-8.md), [version-9](version-9.md), [version-7](version-7.md), [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
+| Consensus and failures | [three-regions](three-regions.md), [load-or-fault](load-or-fault.md), [shares](shares.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [waits-of-a-cold-start](waits-of-a-cold-start.md), [version-8](version-8.md), [version-9](version-9.md), [version-7](version-7.md), [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
 | The window | [backups-in-the-bucket](backups-in-the-bucket.md), [one-rule-for-deletion](one-rule-for-deletion.md), [whole-copies](whole-copies.md), [rulings-as-objects](rulings-as-objects.md), [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [three-sizes](three-sizes.md), [window-in-a-bucket](window-in-a-bucket.md), [segment-format](segment-format.md), [window-index](window-index.md), [small-pages](small-pages.md), [amended-copies](amended-copies.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
 | Consumers | [shared-reads](shared-reads.md), [slow-readers](slow-readers.md), [records-by-account](records-by-account.md), [oldest-first](oldest-first.md), [turns-for-writes](turns-for-writes.md), [fresh-plans](fresh-plans.md), [kept-records-budget](kept-records-budget.md), [lost-kept-files](lost-kept-files.md), [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [crowds-in-turn](crowds-in-turn.md), [cold-edges](cold-edges.md), [spare-edges](spare-edges.md), [parked-consumers](parked-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [large-entries](large-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md), [kept-records-at-scale](kept-records-at-scale.md), [deaths-on-disk](deaths-on-disk.md), [kept-records-last-gaps](kept-records-last-gaps.md) |
 | Load and abuse | [full-links](full-links.md), [one-admission](one-admission.md), [limits-on-strangers](limits-on-strangers.md), [one-window](one-window.md), [starved-drains](starved-drains.md), [what-holds-a-drain](what-holds-a-drain.md), [load-control](load-control.md), [governor](governor.md), [after-a-loss](after-a-loss.md), [paced-backlogs](paced-backlogs.md), [leeway](leeway.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |

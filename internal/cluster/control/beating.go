@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -110,6 +111,10 @@ func (c *Client) absorb(addr string, asked time.Time, beatReply HeartbeatReply) 
 		if c.heard.Sub(asked) <= beatTimeout { // or the reply may have lain unread
 			c.told.take(&beatReply, asked)
 		}
+	}
+	if !maps.Equal(c.view.Shares, c.beatReply.Shares) {
+		view := *c.view
+		view.Shares, c.view = c.beatReply.Shares, &view
 	}
 	if changed {
 		close(c.changed)

@@ -48,8 +48,9 @@ func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
+	burden := func(store model.NodeID) float64 { return float64(r.busy[store]+1) / view.Shares.Of(store) }
 	slices.SortStableFunc(routes, func(a, b route) int {
-		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(r.busy[a.store.ID], r.busy[b.store.ID]))
+		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(burden(a.store.ID), burden(b.store.ID)))
 	})
 	return routes
 }

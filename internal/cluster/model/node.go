@@ -123,6 +123,8 @@ type View struct {
 	Removed         []NodeID       `cbor:",omitempty"` // for good, by an operator
 	Awaited         AwaitedStores  `cbor:",omitempty"`
 	Grants          RulingSet      `cbor:",omitzero"` // the rulings that have made them
+	// Shares are no part of the state. Each node adds them to its own view, from the leader's last reply.
+	Shares Shares `cbor:"-"`
 }
 
 // AwaitedStore was forgotten by a restore, and has not returned. It is no member, and may have any file from before.

@@ -20,7 +20,8 @@ const (
 // extent is the writer's record of an extent that was issued to it.
 type extent struct {
 	model.Extent
-	goodThen []goodStore // the good stores when it was asked for
+	goodThen []goodStore  // the good stores when it was asked for
+	shares   model.Shares // as they were then
 	need     model.Spread
 	length   uint32
 	begun    time.Time
@@ -69,6 +70,7 @@ type supply struct {
 	spare    *extent
 	asking   bool
 	goodThen []goodStore
+	shares   model.Shares
 	answered time.Time
 }
 
@@ -78,7 +80,7 @@ func (m *Machine[T]) Issued(issued model.Extent, now time.Time) {
 	if m.supply.spare != nil && m.current != nil {
 		m.current.overtaken = true
 	}
-	m.supply.spare = &extent{Extent: issued, goodThen: m.supply.goodThen}
+	m.supply.spare = &extent{Extent: issued, goodThen: m.supply.goodThen, shares: m.supply.shares}
 }
 
 // IssueFailed reports that Output.Issue got no extent.
@@ -123,7 +125,7 @@ func (m *Machine[T]) orderSpare(now time.Time) {
 	if m.supply.asking || !m.wantsSpare(now.Sub(m.supply.answered)) {
 		return
 	}
-	m.supply.asking, m.supply.goodThen = true, m.goodStores()
+	m.supply.asking, m.supply.goodThen, m.supply.shares = true, m.goodStores(), m.view.Shares
 	m.out.Issue, m.out.Avoid = true, m.suspects()
 	for _, p := range m.peers {
 		if p.shunned() {
@@ -145,9 +147,16 @@ func (m *Machine[T]) wantsSpare(sinceAnswer time.Duration) bool {
 		return true
 	case sinceAnswer >= reissuePause && slices.ContainsFunc(spare.Stores, m.isOutOfUse): // the leader knew of it before this writer did
 		return true
+	case m.overburdens(spare) || m.current != nil && m.overburdens(m.current): // a new spare ends both
+		return true
 	}
 	// Asking again about the same stores would only get the same answer.
 	return m.flawed(spare) && !slices.Equal(m.goodStores(), spare.goodThen)
+}
+
+// overburdens reports that the share of one of e's stores has fallen since e was asked for.
+func (m *Machine[T]) overburdens(e *extent) bool {
+	return !e.overtaken && slices.ContainsFunc(e.Stores, func(id model.NodeID) bool { return m.view.Shares.Of(id) < e.shares.Of(id) })
 }
 
 // isOutOfUse reports that the leader would give no new extent to a store.

@@ -10,7 +10,6 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // starve has some nodes follow the feed at half of its speed, with stalls that excuse their probes.
@@ -181,14 +180,13 @@ func TestACrowdLeavesAStarvedEdgeInTime(t *testing.T) {
 	require.NoError(t, c.keepsConsumers(2))
 }
 
-// The bug is open, since a stranger can make consumers late.
 func TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp(t *testing.T) {
 	c := newCourt(9, 1)
 	c.report = func(id model.NodeID, contact *Contact) {
 		contact.Vitals.Audience = control.Audience{Consumers: 30, Reading: 30, Behind: ms, Delay: 20 * time.Second * time.Duration(id/9)}
 	}
 	c.run(time.Minute)
-	testkit.OpenBug(t, "starved edge", c.keepsConsumers(9))
+	require.NoError(t, c.keepsConsumers(9))
 }
 
 // The leader judges itself, in the moments in which it runs.

@@ -6,6 +6,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/role/sequencer/shares"
 )
 
 const (
@@ -13,7 +14,9 @@ const (
 	peerFactor = 3
 	probeFloor = 40 * time.Millisecond
 	// severe is a wait that spoils the feed. If the usual one is, all are slow and none is late.
-	severe = 250 * time.Millisecond
+	severe = shares.Severe
+	// A node whose quickest link takes over queueFloor has a queue of its own.
+	queueFloor = 15 * time.Millisecond
 	// A node that reads more than heavyIntake bytes a second builds queues in sound links and disks, so the floor is then severe.
 	heavyIntake = 24 << 20
 	// feedFloor is what a sound feed may take beyond a probe. A drain goes as fast as the slowest edge, which may lag by surgeFloor.
@@ -36,6 +39,7 @@ const (
 	noOutside = "it cannot reach the hosts"
 	noStores  = "it reaches too few stores"
 	slowCrowd = "beside its consumers it is too slow for other work"
+	slowServe = "it is late for its consumers"
 )
 
 // hampered returns the roles that a cause of demotion affects. Only a store has no need of the outside.
@@ -51,11 +55,19 @@ func hampered(cause string) model.Roles {
 		return model.AllRoles &^ model.Edge
 	case slowCrowd:
 		return model.AllRoles &^ model.Edge
+	case slowServe:
+		return model.Edge
 	case noStores:
 		return model.Ingest | model.Edge
 	}
 	return model.AllRoles
 }
+
+// followsLoad reports whether a cause is one that less work could mend.
+func followsLoad(cause string) bool { return cause != SlowDisk && cause != noOutside }
+
+// isSymptom reports whether a cause gives way to any other.
+func isSymptom(cause string) bool { return cause == slowFeed || cause == slowServe }
 
 // lateness is a wait that the node's peers do not have.
 type lateness struct {
@@ -65,6 +77,8 @@ type lateness struct {
 	roles model.Roles
 	// stopped is set if no work gets done at all, which no load explains.
 	stopped bool
+	// urgent is set if the wait cannot be left to a smaller share.
+	urgent bool
 }
 
 // reports is what the nodes that can be judged have lately said.
@@ -72,16 +86,19 @@ type reports struct {
 	progress         map[model.NodeID]control.Progress
 	late             map[model.NodeID]lateness
 	demoted, crowded map[model.NodeID]bool
+	// strain has the waits that follow load, and the queues that are too short to be late.
+	strain  map[model.NodeID]time.Duration
+	ratings map[model.NodeID]Rating // as they were before
 }
 
 // findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, ratings map[model.NodeID]Rating) (_ reports, stranded bool) {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]time.Duration{}, ratings}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
-			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && n.Degraded != slowFeed && (hampered(n.Degraded).Has(model.Edge) || !n.Takes(model.Edge))
+			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && !isSymptom(n.Degraded) && (hampered(n.Degraded).Has(model.Edge) || !n.Takes(model.Edge))
 			if c.Vitals.MayFillLink() || c.Vitals.Consumers > throng {
 				r.crowded[n.ID] = true
 			}
@@ -90,10 +107,11 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, ratings map[m
 			}
 		}
 	}
-	stranded = r.compareLinks(view, floor, ratings)
+	stranded = r.compareLinks(view, floor)
 	r.compare(view, SlowDisk, func(p control.Progress) time.Duration { return p.Disk }, floor, stalledSync)
 	r.compare(view, noOutside, func(p control.Progress) time.Duration { return p.Outside }, severe, 0)
-	r.compareFeeds(view, contacts, floor, ratings)
+	r.compareFeeds(view, contacts, floor)
+	r.compareServing(contacts, floor)
 	// A starved node's probes are excused, and if it leads, its own feed is never behind. Only a backlog may take all of a node's time.
 	for id, p := range r.progress {
 		if p.Lost > severe && (floor == probeFloor || r.crowded[id]) {
@@ -123,6 +141,12 @@ func (r reports) own(wait time.Duration, id model.NodeID) time.Duration {
 }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stopped bool) {
+	if followsLoad(cause) {
+		r.strain[id] = max(r.strain[id], wait)
+	}
+	// A queue grows by degrees, so its node's share is falling by the time that it is severe. A fault is severe at once.
+	sudden := wait >= severe && !r.ratings[id].Falling && !isSymptom(cause)
+	urgent := !followsLoad(cause) || cause == starved || sudden || wait >= crowdsPatience && cause != slowServe
 	if r.crowded[id] && !stopped && wait <= crowdsPatience && hampered(cause).Has(model.Edge) {
 		if len(r.crowded) > third(len(r.progress)) {
 			return // the others have no room for its work
@@ -130,10 +154,10 @@ func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stoppe
 		cause = slowCrowd
 	}
 	late := r.late[id]
-	if late.cause == "" || wait > late.wait && cause != slowFeed { // which is only a symptom
+	if late.cause == "" || wait > late.wait && !isSymptom(cause) {
 		late.cause = cause
 	}
-	r.late[id] = lateness{late.cause, max(late.wait, wait), late.roles | hampered(cause), late.stopped || stopped}
+	r.late[id] = lateness{late.cause, max(late.wait, wait), late.roles | hampered(cause), late.stopped || stopped, late.urgent || urgent}
 }
 
 // isLate asks more of a demoted node, which has no work, or a fault that shows only under load would pass.
@@ -171,7 +195,7 @@ func (r reports) compare(view *model.View, cause string, gauge func(control.Prog
 }
 
 // compareFeeds blames the edges that fall behind the feed which their peers follow. One that is just back has the feed to catch up with.
-func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration, ratings map[model.NodeID]Rating) {
+func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contact, floor time.Duration) {
 	lag := func(id model.NodeID) time.Duration { return contacts[id].Vitals.Behind }
 	floor += feedFloor
 	switch edges := model.Count(view.Nodes, func(n model.Node) bool { return !n.Down && lag(n.ID) > 0 }); {
@@ -185,8 +209,32 @@ func (r reports) compareFeeds(view *model.View, contacts map[model.NodeID]Contac
 	// Its consumers must also have something to gain.
 	floor = max(floor+peerFactor*r.usual(lag), r.usual(func(id model.NodeID) time.Duration { return contacts[id].Vitals.Delay }))
 	for _, n := range view.Nodes {
-		if _, judged := r.progress[n.ID]; judged && ratings[n.ID].Heard > settleTime && lag(n.ID) > floor {
+		if _, judged := r.progress[n.ID]; judged && r.ratings[n.ID].Heard > settleTime && lag(n.ID) > floor {
 			r.blame(n.ID, slowFeed, lag(n.ID), false)
+		}
+	}
+}
+
+// compareServing blames the edges that keep their typical consumer waiting, while their peers do not.
+// A stranger can bring that about, so it is only a strain until a smaller share has been tried.
+func (r reports) compareServing(contacts map[model.NodeID]Contact, floor time.Duration) {
+	delay := func(id model.NodeID) time.Duration {
+		if edge := contacts[id].Vitals; edge.Reading > 0 {
+			return max(edge.Delay, time.Microsecond)
+		}
+		return 0
+	}
+	if floor += feedFloor; surges(contacts) {
+		floor = surgeFloor
+	}
+	floor += peerFactor * r.usual(delay)
+	for id := range r.progress {
+		switch {
+		case r.ratings[id].Heard <= settleTime || delay(id) <= floor:
+		case r.ratings[id].Spent:
+			r.blame(id, slowServe, delay(id), false)
+		default:
+			r.strain[id] = max(r.strain[id], delay(id))
 		}
 	}
 }

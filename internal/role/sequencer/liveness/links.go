@@ -104,7 +104,7 @@ func culprits(view *model.View, late, all links, ratings map[model.NodeID]Rating
 // compareLinks blames few nodes for many late links: first those with the largest share of them, or else
 // with the most lateness, whose links then count against nobody else. One late link alone says nothing of either end,
 // unless a node can then get none of its work done, for want of the leader or of stores.
-func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map[model.NodeID]Rating) (allStranded bool) {
+func (r reports) compareLinks(view *model.View, floor time.Duration) (allStranded bool) {
 	all, silent := links{}, links{}
 	for id, p := range r.progress {
 		for _, link := range p.Links {
@@ -121,6 +121,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map
 	if len(all) == 0 {
 		return false
 	}
+	r.findQueues(all, floor)
 	usual, late := all.usual(), links{}
 	for id, peers := range all {
 		for peer, delay := range peers {
@@ -134,7 +135,7 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map
 		r.blame(id, cause, delay, 2*model.Count(peers, func(peer model.NodeID) bool { return silent[id][peer] > 0 }) > len(peers))
 	}
 	for len(late) > 0 {
-		worst := culprits(view, late, all, ratings)
+		worst := culprits(view, late, all, r.ratings)
 		if worst == nil {
 			break
 		}
@@ -167,6 +168,15 @@ func (r reports) compareLinks(view *model.View, floor time.Duration, ratings map
 		}
 	}
 	return false
+}
+
+// findQueues finds the nodes whose own link is full. That delays even the quickest of their probes, long before any is late.
+func (r reports) findQueues(all links, floor time.Duration) {
+	for id, peers := range all {
+		if queue := slices.Min(slices.Collect(maps.Values(peers))); len(peers) > 1 && queue > floor-probeFloor+queueFloor {
+			r.strain[id] = queue
+		}
+	}
 }
 
 // spoils reports whether a link to a peer is too late to carry the feed.

@@ -33,10 +33,13 @@ func (m *Monitor) Verdicts(view *model.View, voters []model.NodeID, now time.Tim
 // UnderLoad reports that some nodes keep their work though they are slow, since too many are.
 func (m *Monitor) UnderLoad() bool { return m.judge.UnderLoad() }
 
+// Shares returns what part of an equal load each node is to carry.
+func (m *Monitor) Shares() model.Shares { return m.judge.Shares() }
+
 // Roll returns what is known now.
 func (m *Monitor) Roll(now time.Time) Roll {
 	contacts, unheard := m.All(now)
-	return Roll{contacts, unheard, m.judge.Ratings(), m.judge.Stranded()}
+	return Roll{contacts, unheard, m.judge.Ratings(), m.Shares(), m.judge.Stranded()}
 }
 
 // Roll is what is known of the nodes at one moment.
@@ -44,6 +47,7 @@ type Roll struct {
 	Contacts map[model.NodeID]Contact
 	Unheard  time.Duration // the silence of a node with no contact
 	Ratings  map[model.NodeID]Rating
+	Shares   model.Shares
 	// Stranded is set if no reader of hosts reaches enough of the stores that are up.
 	Stranded bool
 }

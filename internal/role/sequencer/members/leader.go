@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/control"
+	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/sequencer/leading"
 )
 
@@ -21,6 +22,8 @@ type Leader struct {
 	Census func() []control.NodeStatus
 
 	// changing orders the changes that rewrite a node's whole entry.
-	changing  sync.Mutex
-	underLoad bool // as last logged; guarded by changing
+	changing sync.Mutex
+	// These are as last logged, and guarded by changing.
+	underLoad bool
+	shares    model.Shares
 }

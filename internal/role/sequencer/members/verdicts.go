@@ -78,6 +78,15 @@ func (l *Leader) logLoad() {
 	if l.underLoad = l.Contacts.UnderLoad(); l.underLoad && !was {
 		l.Log.Warn("over a third of the nodes are slow, which is taken for load: they keep their work")
 	}
+	before := l.shares
+	l.shares = l.Contacts.Shares()
+	for _, n := range l.State.Summary().View.Nodes {
+		if share := l.shares.Of(n.ID); share < before.Of(n.ID) {
+			l.Log.Info("a node has more than it can carry, and gets a smaller share", "addr", n.Addr, "percent", int(100*share))
+		} else if share == 1 && before.Of(n.ID) < 1 {
+			l.Log.Info("a node has its whole share again", "addr", n.Addr)
+		}
+	}
 }
 
 func (l *Leader) logChange(view *model.View, n model.Node) {

@@ -18,6 +18,8 @@ type Stores struct {
 	Room map[model.NodeID]int64 // the part of Free that new events may take
 	// Shaky stores are on their way to being down or demoted, and Late ones have just begun to lag.
 	Shaky, Late []model.NodeID
+	// Shares bear only on the writers' extents.
+	Shares model.Shares
 	// Silent ones are down, though the view may not say so yet. A new leader is asked for extents before it does.
 	Silent []model.NodeID
 	// Spared is a leader whose cores are better kept from the syncs of other writers.
@@ -58,6 +60,11 @@ func (s Stores) NewExtent(writer model.NodeID, avoid []model.NodeID, others map[
 			if id != other {
 				cost[id]++
 			}
+		}
+	}
+	if others != nil {
+		for id, share := range s.Shares {
+			cost[id] = (cost[id]+1)/share - 1
 		}
 	}
 	cost[s.Spared] += float64(len(others))

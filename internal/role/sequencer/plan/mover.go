@@ -74,6 +74,7 @@ type Cluster struct {
 // until the Mover moves it. Every move costs a dial, so each has a budget. The zero value is ready for use.
 type Mover struct {
 	planned   state.Summary
+	shares    model.Shares // a fall of one begins a round
 	nextRound time.Time
 	allowed   map[model.NodeID]int // how many hosts each node that is away has had to give up
 	retrials  retrials
@@ -82,7 +83,7 @@ type Mover struct {
 // Next returns the moves to make. Call it many times a second, and not while its last moves are on their way.
 // It walks the hosts only if there may be something to do.
 func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state.Assignment {
-	newRound := !now.Before(m.nextRound)
+	newRound := !now.Before(m.nextRound) || slices.ContainsFunc(c.View.Nodes, func(n model.Node) bool { return c.Shares.Of(n.ID) < m.shares.Of(n.ID) })
 	due := newRound || c.View != m.planned.View || c.Unassigned != m.planned.Unassigned
 	allowed, budgets := map[model.NodeID]int{}, map[model.NodeID]int{}
 	for _, n := range c.View.Nodes {
@@ -101,7 +102,7 @@ func (m *Mover) Next(now time.Time, c Cluster, hosts iter.Seq[HostLoad]) []state
 			}
 		}
 	}
-	m.planned, m.allowed = *c.Summary, allowed
+	m.planned, m.shares, m.allowed = *c.Summary, c.Shares, allowed
 	if !due {
 		return nil
 	}

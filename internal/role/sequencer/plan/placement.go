@@ -14,6 +14,8 @@ const (
 	quietCost, smallCost = 4 * model.EventCost, 4000 * model.EventCost
 	// roundsToMoveAll bounds the traffic that slow moves interrupt at one time.
 	roundsToMoveAll = 20
+	// A reader with a smaller share has a queue that grows meanwhile, so its hosts go reliefSpeed times as fast.
+	reliefSpeed = 4
 	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
 	leadersPart = 8
 	// A reader near the leader dials nearFirst of a lost node's hosts before a distant one dials any. That takes less than the round trips which it saves.
@@ -23,7 +25,8 @@ const (
 // reader is a node that takes hosts.
 type reader struct {
 	id      model.NodeID
-	weight  float64
+	share   float64
+	weight  float64 // the part of that which it may be given
 	sockets int
 	leads   bool
 	distant bool       // from the leader
@@ -35,8 +38,11 @@ type reader struct {
 	given   int   // of those, the ones that it has yet to dial
 }
 
-// weighed is what an amount comes to on this reader. With no weight, even nothing is too much.
-func (r *reader) weighed(amount int64) float64 { return float64(amount+1) / r.weight }
+// borne is what an amount that it has comes to on this reader.
+func (r *reader) borne(amount int64) float64 { return float64(amount+1) / r.share }
+
+// weighed is the same for an amount that it would be given. With no weight, even nothing is too much.
+func (r *reader) weighed(amount int64) float64 { return r.borne(amount) / r.weight }
 
 func (r *reader) burden() int64 { return r.cost + r.leading }
 
@@ -51,11 +57,11 @@ func (r *reader) fitness() int {
 }
 
 // turn is lower for the reader that is next to dial a host.
-func (r *reader) turn(h HostLoad) int {
+func (r *reader) turn(h HostLoad) float64 {
 	if r.distant && h.Node != 0 {
-		return r.given + nearFirst
+		return r.borne(int64(r.given)) + nearFirst
 	}
-	return r.given
+	return r.borne(int64(r.given))
 }
 
 // placement is one pass of a Mover over the hosts.
@@ -74,7 +80,7 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, weight: weight, distant: c.Distant(c.View, c.Leader, n), leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, share: c.Shares.Of(n.ID), weight: weight, distant: c.Distant(c.View, c.Leader, n), leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
@@ -134,7 +140,7 @@ func (p *placement) give(h HostLoad, to *reader) {
 	p.moves = append(p.moves, state.Assignment{Host: h.ID, Node: to.id})
 }
 
-// deal hands hosts out in turn, whatever the weights, so that the readers share both the traffic and the dialling.
+// deal hands hosts out in turn, by shares and whatever the weights, so that the readers share both the traffic and the dialling.
 // Sockets are a hard limit while any reader has one.
 func (p *placement) deal(hosts []HostLoad) {
 	slices.SortFunc(hosts, costliestFirst)
@@ -171,19 +177,19 @@ func (p *placement) even() {
 		}
 		return h.Cost
 	}
-	p.level((*reader).burden, busy, func(more, less float64) bool {
-		return more > 2*less || more > 1.2*less+smallCost
+	p.level((*reader).burden, busy, func(more, less float64, relieves bool) bool {
+		return more > 2*less || more > 1.2*less && (relieves || more > 1.2*less+smallCost)
 	})
 	if !p.throttled {
 		quiet := func(h HostLoad) int64 { return 1 - min(busy(h), 1) }
-		p.level(func(r *reader) int64 { return int64(r.count) }, quiet, func(more, less float64) bool { return more > 1.2*less })
+		p.level(func(r *reader) int64 { return int64(r.count) }, quiet, func(more, less float64, _ bool) bool { return more > 1.2*less })
 	}
 }
 
-// level moves hosts, worthiest first, from the reader that has the most by some measure to the one that has the least
-// for its weight, while they are far apart. A weight limits what a node is given, and takes nothing from it.
-func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, farApart func(more, less float64) bool) {
-	givers := slices.SortedStableFunc(slices.Values(p.readers), func(a, b *reader) int { return cmp.Compare(has(b), has(a)) })
+// level moves hosts, worthiest first, from the reader that has the most by some measure to the one that has the least,
+// each for its share, while they are far apart. A weight limits what a node is given, and takes nothing from it.
+func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, farApart func(more, less float64, relieves bool) bool) {
+	givers := slices.SortedStableFunc(slices.Values(p.readers), func(a, b *reader) int { return cmp.Compare(b.borne(has(b)), a.borne(has(a))) })
 	var budget int64
 	for _, r := range p.readers {
 		budget += r.cost / roundsToMoveAll
@@ -193,7 +199,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 			to := slices.MinFunc(p.readers, func(a, b *reader) int {
 				return cmp.Or(cmp.Compare(min(b.free(), 1), min(a.free(), 1)), cmp.Compare(a.weighed(has(a)), b.weighed(has(b))))
 			})
-			if len(p.moves) < slowMoves && budget >= 0 && to.free() > 0 && farApart(float64(has(from)+1), to.weighed(has(to))) {
+			if len(p.moves) < slowMoves && budget >= 0 && to.free() > 0 && farApart(from.borne(has(from)), to.weighed(has(to)), from.share < to.share) {
 				return to
 			}
 			return nil
@@ -205,8 +211,13 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		slices.SortFunc(from.hosts, worthiestFirst)
 		for _, h := range from.hosts {
 			// A move that swapped the two readers' ranks could be undone by the next.
-			if to != nil && size(h) > 0 && p.suits(h, to.id) && to.weighed(has(to)+size(h)) <= float64(has(from)-size(h)+1) {
-				from.cost, from.count, budget = from.cost-h.Cost, from.count-1, budget-h.Cost
+			if to != nil && size(h) > 0 && p.suits(h, to.id) && to.weighed(has(to)+size(h)) <= from.borne(has(from)-size(h)) {
+				from.cost, from.count = from.cost-h.Cost, from.count-1
+				if from.share < to.share {
+					budget -= h.Cost / reliefSpeed
+				} else {
+					budget -= h.Cost
+				}
 				p.give(h, to)
 				to = taker()
 			}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,21 +10,22 @@ import (
 )
 
 // EdgeShares has the weight beyond which each late edge sends consumers away. A lone one has none.
-func EdgeShares(view *model.View, vitals func(model.NodeID) control.Vitals) map[model.NodeID]int {
+func EdgeShares(view *model.View, shares model.Shares, vitals func(model.NodeID) control.Vitals) map[model.NodeID]int {
 	var edges []sharer
 	for _, n := range view.Nodes {
 		if n.Takes(model.Edge) && !view.Far(n) {
 			v := vitals(n.ID)
-			edges = append(edges, sharer{n.ID, v.Weight, v.Progress.Cores, lateness(v.Audience)})
+			edges = append(edges, sharer{n.ID, v.Weight, float64(v.Progress.Cores) * shares.Of(n.ID), lateness(v.Audience)})
 		}
 	}
 	return evenShares(edges)
 }
 
 type sharer struct {
-	id            model.NodeID
-	weight, cores int
-	late          time.Duration
+	id     model.NodeID
+	weight int
+	cores  float64 // as far as its share lets it use them
+	late   time.Duration
 }
 
 // evenShares divides the weight by cores, since a drain goes at the pace of the edge that has the most for each.
@@ -32,7 +34,7 @@ func evenShares(edges []sharer) map[model.NodeID]int {
 	if len(edges) < 2 {
 		return nil
 	}
-	if slices.ContainsFunc(edges, func(e sharer) bool { return e.cores == 0 }) { // a program before Version8
+	if slices.ContainsFunc(edges, func(e sharer) bool { return e.cores == 0 }) { // it has yet to report
 		for i := range edges {
 			edges[i].cores = 1
 		}
@@ -52,12 +54,12 @@ func evenShares(edges []sharer) map[model.NodeID]int {
 
 // divide gives every edge the weight for each core that the sharing ones have between them.
 func divide(sharing, all []sharer) map[model.NodeID]int {
-	weight, cores, shares := 0, 0, make(map[model.NodeID]int, len(all))
+	weight, cores, shares := 0, 0.0, make(map[model.NodeID]int, len(all))
 	for _, e := range sharing {
 		weight, cores = weight+e.weight, cores+e.cores
 	}
 	for _, e := range all {
-		shares[e.id] = (weight*e.cores + cores - 1) / cores
+		shares[e.id] = int(math.Ceil(float64(weight) * e.cores / cores))
 	}
 	return shares
 }

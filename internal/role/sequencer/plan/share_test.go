@@ -17,7 +17,7 @@ func firstShare(edges []control.Audience, cores ...int) int {
 		view.Nodes = append(view.Nodes, model.Node{ID: model.NodeID(i + 1), Roles: model.Edge})
 	}
 	cores = append(cores, make([]int, len(edges))...)
-	return EdgeShares(view, func(id model.NodeID) control.Vitals {
+	return EdgeShares(view, nil, func(id model.NodeID) control.Vitals {
 		return control.Vitals{Audience: edges[id-1], Progress: control.Progress{Cores: cores[id-1]}}
 	})[1]
 }

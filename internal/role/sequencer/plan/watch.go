@@ -14,7 +14,7 @@ import (
 
 // NewStores describes the stores. A node is lost once it has been down for patience, or a new one has its address.
 func NewStores(view *model.View, roll liveness.Roll, patience time.Duration) Stores {
-	stores := Stores{View: view, Lost: map[model.NodeID]bool{}, Cramped: map[model.NodeID]bool{}, Slack: map[model.NodeID]int64{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
+	stores := Stores{View: view, Shares: roll.Shares, Lost: map[model.NodeID]bool{}, Cramped: map[model.NodeID]bool{}, Slack: map[model.NodeID]int64{}, Free: map[model.NodeID]int64{}, Room: map[model.NodeID]int64{}}
 	var spares []int64
 	for _, n := range view.Nodes {
 		c := roll.Contacts[n.ID]

@@ -231,5 +231,5 @@ func TestAFarEdgesConsumersHoldNothingBack(t *testing.T) {
 		return control.Vitals{Audience: control.Audience{Consumers: 1, Reading: 1, Weight: 1, Delay: 1}}
 	}
 	require.Equal(t, model.Following{Consumers: 3, Fanout: 1, Delay: 1, Slip: 1}, new(Audience).Sum(view, vitals, time.Time{}))
-	require.Equal(t, map[model.NodeID]int{1: 1, 2: 1, 3: 1}, EdgeShares(view, vitals))
+	require.Equal(t, map[model.NodeID]int{1: 1, 2: 1, 3: 1}, EdgeShares(view, nil, vitals))
 }

@@ -1,0 +1,82 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
+// fill divides a load by the shares, among nodes of some speeds. A full link has a queue of 100 ms, and one with no speed is down.
+func (c *court) fill(load float64, speeds ...float64) {
+	c.report = func(id model.NodeID, contact *Contact) {
+		if speeds[id-1] == 0 {
+			contact.Silence = time.Minute
+		}
+	}
+	c.link = func(from, _ model.NodeID) time.Duration {
+		shares, sum := c.judge.Shares(), 0.0
+		for _, n := range c.view.Nodes {
+			if n.Takes(model.Ingest) {
+				sum += shares.Of(n.ID)
+			}
+		}
+		if c.view.Nodes[from-1].Takes(model.Ingest) && load*shares.Of(from)/sum > speeds[from-1] {
+			return 100 * ms
+		}
+		return 0
+	}
+}
+
+func TestAStarvedSurvivorGetsASmallerShareAndNobodyIsDemoted(t *testing.T) {
+	for seed := range uint64(3) {
+		c := newCourt(9, seed)
+		c.fill(4.5, 1, 0.6, 1, 0.6, 1, 1, 1, 1, 1)
+		c.run(20 * time.Second)
+		require.Empty(t, c.judge.Shares())
+		c.fill(4.5, 1, 0.6, 1, 0.6, 1, 1, 0, 0, 0)
+		c.run(5 * time.Second)
+		require.Len(t, c.judge.Shares(), 2)
+		require.Zero(t, c.link(2, 1)+c.link(4, 1), "their queues are gone")
+		require.Equal(t, c.judge.Shares(), c.follower.Shares(), "a new leader would begin again")
+		c.run(time.Minute)
+		require.Zero(t, c.demotions)
+	}
+}
+
+func TestASoundNodeIsNotDemotedInFavourOfStarvedOnes(t *testing.T) {
+	for seed := range uint64(3) {
+		c := newCourt(9, seed)
+		c.run(20 * time.Second)
+		c.fill(5, 0.85, 0.5, 1, 0.5, 1, 1, 0, 0, 0) // too much for all
+		c.run(time.Minute)
+		require.Zero(t, c.demotions)
+	}
+}
+
+func TestASurvivorThatNoShareHelpsIsDemoted(t *testing.T) {
+	for delay, within := range map[time.Duration]time.Duration{100 * ms: 10 * time.Second, 400 * ms: DownAfter, time.Minute: DownAfter} {
+		c := newCourt(9, 1)
+		c.run(20 * time.Second)
+		c.fill(1, 1, 1, 1, 1, 1, 1, 0, 0, 0)
+		c.run(5 * time.Second)
+		c.slowLinks(2, delay)
+		c.until(t, within, 2)
+	}
+}
+
+func TestConsumersThatAreLateOnlyCostAnEdgeItsShareAtFirst(t *testing.T) {
+	c := newCourt(9, 1)
+	c.run(20 * time.Second)
+	c.report = func(id model.NodeID, contact *Contact) {
+		if contact.Vitals.Reading = 30; id == 9 && c.judge.Shares().Of(id) > 0.5 {
+			contact.Vitals.Delay = time.Second
+		}
+	}
+	c.run(time.Second)
+	require.Equal(t, model.Shares{9: 0.5}, c.judge.Shares())
+	c.run(time.Minute)
+	require.Zero(t, c.demotions)
+}
