@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/outside/archive"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -29,7 +30,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 func (n *Node) writeBackup(ctx context.Context, w io.Writer, from control.StateStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	leader, err := control.Open(ctx, n.control, from)
+	leader, err := control.Open(rpc.For(ctx, rpc.Upkeep), n.control, from)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/consensus/core"
 	"driftwood.example/driftwood/internal/cluster/consensus/parcel"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/system/volume"
 	"driftwood.example/driftwood/internal/system/wait"
 )
@@ -153,7 +154,7 @@ func (n *Node) askSource(ctx context.Context, a *arrival, r request, end int64, 
 	defer cancel()
 	patience := time.AfterFunc(snapshotPatience, cancel)
 	defer patience.Stop()
-	pipe, err := fileStream.Open(ctx, n.net, *a.source.Load())
+	pipe, err := fileStream.Open(rpc.For(ctx, rpc.CatchUp), n.net, *a.source.Load())
 	for r.For, r.Parcel = n.core.Self.ID, a.ID; err == nil; {
 		r.Bytes = min(a.pace.Burst(), end-r.Offset)
 		asked, awaited := time.Now(), time.Duration(0)

@@ -41,7 +41,7 @@ func (n *Node) streamSnapshot(ctx context.Context, to Member) error {
 	defer cancel()
 	w := chunkWriter{patience: time.AfterFunc(snapshotPatience, cancel), wanted: func() bool { return n.Status().Term == head.Term }}
 	defer w.patience.Stop()
-	if w.pipe, err = snapshotStream.Open(ctx, n.net, to.Addr); err != nil {
+	if w.pipe, err = snapshotStream.Open(rpc.For(ctx, rpc.CatchUp), n.net, to.Addr); err != nil {
 		return err
 	}
 	if err := w.exchange(&chunk{Head: &head}); err != nil {

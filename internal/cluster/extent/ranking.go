@@ -120,7 +120,7 @@ func (r *ranking) judge(a answer, lane rpc.Lane, now time.Time) {
 	default:
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if lane == rpc.Bulk || a.took < maxLivePatience { // a later answer may have had no hedge to beat
+		if a.took < maxLivePatience || lane == rpc.Bulk && a.took < bulkPatience { // a later answer may have had no hedge to beat
 			delete(r.shunned, a.store.ID)
 		}
 		if lane != rpc.Bulk {

@@ -1,6 +1,26 @@
 package rpc
 
-import "net"
+import (
+	"net"
+	"slices"
+)
+
+// Yielding returns the weights of the connections that yield, for each peer.
+func (n *Network) Yielding() map[string][]int {
+	n.peers.mu.Lock()
+	defer n.peers.mu.Unlock()
+	all := map[string][]int{}
+	for addr, p := range n.peers.byAddr {
+		p.mu.Lock()
+		all[addr] = nil
+		for _, path := range p.paths {
+			all[addr] = append(all[addr], path.weight)
+		}
+		p.mu.Unlock()
+		slices.Sort(all[addr])
+	}
+	return all
+}
 
 const HandshakeTimeout = handshakeTimeout
 

@@ -118,5 +118,7 @@ func (n *Network) connect(addr string) (*carrier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &carrier{keys.bind(frame(conn, callerPatience, nil)), n.self}, nil
+	c := n.frame(conn, callerPatience, addr, nil)
+	keys.bind(c.Conn)
+	return c, nil
 }

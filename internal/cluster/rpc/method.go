@@ -33,7 +33,8 @@ func (m Method[Q, A]) Call(ctx context.Context, n *Network, addr string, request
 		return h.local.(func(context.Context, *Q) (*A, error))(ctx, request)
 	}
 	reply := new(A)
-	if err := n.over(ctx, route{addr, m.Lane}, func(c *carrier) error { return c.call(ctx, m.Name, request, reply) }); err != nil {
+	to, purpose := routeOf(ctx, addr, m.Lane)
+	if err := n.over(ctx, to, func(c *carrier) error { return c.call(ctx, m.Name, purpose, request, reply) }); err != nil {
 		return nil, err
 	}
 	return reply, nil

@@ -39,8 +39,9 @@ func (s Stream[Q, A]) Handle(n *Network, serve func(context.Context, *Pipe[A, Q]
 func (s Stream[Q, A]) Open(ctx context.Context, n *Network, addr string) (*Pipe[Q, A], error) {
 	if addr != n.self {
 		var stream messages
-		if err := n.over(ctx, route{addr, s.Lane}, func(c *carrier) (err error) {
-			stream, err = c.open(ctx, s.Name)
+		to, purpose := routeOf(ctx, addr, s.Lane)
+		if err := n.over(ctx, to, func(c *carrier) (err error) {
+			stream, err = c.open(ctx, s.Name, purpose)
 			return err
 		}); err != nil {
 			return nil, err

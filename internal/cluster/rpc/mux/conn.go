@@ -48,6 +48,7 @@ type Socket interface {
 // Conn is one end of a connection. It is safe for concurrent use.
 type Conn struct {
 	socket Socket
+	meter  Meter
 	open   context.Context
 	end    context.CancelFunc
 	reads  atomic.Uint64
@@ -69,13 +70,16 @@ type Conn struct {
 
 // New takes over a socket. Serve is nil at the end that dialled. At the other it is given each call, and must end it.
 // Patience is how long the answer to a ping may take.
-func New(socket Socket, patience time.Duration, serve func(*Call)) *Conn {
+func New(socket Socket, patience time.Duration, meter Meter, serve func(*Call)) *Conn {
 	c := &Conn{
-		socket: socket, turn: make(chan struct{}, 1), out: bufio.NewWriterSize(socket, recordSize),
+		socket: socket, meter: meter, turn: make(chan struct{}, 1), out: bufio.NewWriterSize(socket, recordSize),
 		serve: serve, waiting: make(chan *Call), calls: map[uint64]*Call{},
 	}
 	c.open, c.end = context.WithCancel(context.Background())
-	go func() { c.fail(c.readFrames()) }()
+	go func() {
+		c.fail(c.readFrames())
+		meter.Ended()
+	}()
 	go func() { c.fail(c.watch(patience)) }()
 	return c
 }

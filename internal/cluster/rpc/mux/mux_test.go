@@ -32,12 +32,20 @@ func (p *pipeEnd) Send() error {
 	return err
 }
 
+type noMeter struct{}
+
+func (m noMeter) Tally(string, Tag) Tally { return m }
+func (noMeter) Late(int)                  {}
+func (noMeter) Ended()                    {}
+func (noMeter) Received(int)              {}
+func (noMeter) Sent(int)                  {}
+
 // dial returns a connection and the other end of its pipe, which nobody reads if serve is nil.
 func dial(t *testing.T, serve func(*Call)) (*Conn, net.Conn) {
 	near, far := net.Pipe()
-	c := New(&pipeEnd{Conn: near}, patience, nil)
+	c := New(&pipeEnd{Conn: near}, patience, noMeter{}, nil)
 	if t.Cleanup(c.Close); serve != nil {
-		t.Cleanup(New(&pipeEnd{Conn: far}, patience, serve).Close)
+		t.Cleanup(New(&pipeEnd{Conn: far}, patience, noMeter{}, serve).Close)
 	}
 	return c, far
 }
@@ -52,7 +60,7 @@ func echo(call *Call) {
 }
 
 func newCall(ctx context.Context, t *testing.T, c *Conn) *Call {
-	call, err := c.NewCall(ctx, "name")
+	call, err := c.NewCall(ctx, "name", 0)
 	require.NoError(t, err)
 	return call
 }
@@ -122,7 +130,7 @@ func TestOnlyAConnectionWithNoCallsIsClosedAsIdle(t *testing.T) {
 		require.NoError(t, c.Context().Err())
 		call.End("")
 		time.Sleep(2 * idleAfter)
-		_, err := c.NewCall(t.Context(), "name")
+		_, err := c.NewCall(t.Context(), "name", 0)
 		require.ErrorIs(t, err, ErrClosed)
 	})
 }
@@ -144,7 +152,7 @@ func FuzzFrames(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte) {
 		synctest.Test(t, func(*testing.T) { // which fails if a goroutine is left
 			near, far := net.Pipe()
-			New(&pipeEnd{Conn: far}, patience, echo)
+			New(&pipeEnd{Conn: far}, patience, noMeter{}, echo)
 			_, _ = near.Write(frames)
 			near.Close()
 		})

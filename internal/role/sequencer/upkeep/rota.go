@@ -10,7 +10,7 @@ import (
 // An idle store asks for work twice within idleFor. Rewriting is behind once a segment has been due for twice that.
 const idleFor = time.Second
 
-// rota gives new segments to the idle stores in turn, and to the leader's only if no other is idle. The zero value is a new leader's.
+// rota gives new segments to the idle stores in turn, and to a spared one only if no other is idle. The zero value is a new leader's.
 type rota struct {
 	idle  map[model.NodeID]time.Time // as of its last request
 	turns map[model.NodeID]uint64    // the number of each one's last
@@ -30,10 +30,10 @@ func (r *rota) expire(now time.Time) {
 }
 
 // take reports whether a store that has just asked is to write a segment, which has been due for so long.
-func (r *rota) take(store, leader model.NodeID, overdue time.Duration, now time.Time) bool {
+func (r *rota) take(store model.NodeID, spared func(model.NodeID) bool, overdue time.Duration, now time.Time) bool {
 	r.expire(now)
 	for other := range r.idle {
-		if other != leader && (store == leader || overdue < 2*idleFor && r.turns[other] < r.turns[store]) {
+		if !spared(other) && (spared(store) || overdue < 2*idleFor && r.turns[other] < r.turns[store]) {
 			return false
 		}
 	}

@@ -24,7 +24,7 @@ func shares(stores int, every time.Duration) (written []int, behind time.Duratio
 				continue
 			}
 			r.noteIdle(model.NodeID(i), time.Unix(0, int64(now)))
-			if asks[i] += idleFor / 2; due <= now && r.take(model.NodeID(i), 0, now-due, time.Unix(0, int64(now))) {
+			if asks[i] += idleFor / 2; due <= now && r.take(model.NodeID(i), func(id model.NodeID) bool { return id == 0 }, now-due, time.Unix(0, int64(now))) {
 				written[i], behind, due, asks[i] = written[i]+1, max(behind, now-due), due+every, now+time.Second
 			}
 		}

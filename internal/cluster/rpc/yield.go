@@ -1,0 +1,132 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"driftwood.example/driftwood/internal/cluster/rpc/spare"
+	"driftwood.example/driftwood/internal/system/congestion"
+	"driftwood.example/driftwood/internal/system/wait"
+)
+
+// wakeBytes are too few to fill a link, and spare a node that only sends requests most of the steps.
+const wakeBytes = 64 << 10
+
+// peers has the nodes to which there is a connection, by address. The zero value is ready.
+type peers struct {
+	mu     sync.Mutex
+	byAddr map[string]*peer
+}
+
+// peer holds the connections that yield to its budget. The kernel times their round trips, which no pause of
+// either process lengthens, and spaces their packets.
+type peer struct {
+	addr        string
+	connections int // the mutex of the peers guards it
+	stop        context.CancelFunc
+	wake        chan struct{}
+	// These are the bytes since the last step: those that yield, and all the others either way.
+	sent, others atomic.Int64
+
+	mu    sync.Mutex
+	paths []*path
+}
+
+// limitable is a congestion.Socket.
+type limitable interface {
+	Sending() congestion.Sending
+	Limit(rate uint32)
+}
+
+type path struct {
+	socket limitable
+	weight int
+	// These belong to the goroutine that takes the steps.
+	arrived uint64
+	rate    uint32
+}
+
+func (all *peers) join(addr string) *peer {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p := all.byAddr[addr]
+	if p == nil {
+		ctx, stop := context.WithCancel(context.Background())
+		p = &peer{addr: addr, stop: stop, wake: make(chan struct{}, 1)}
+		if all.byAddr == nil {
+			all.byAddr = map[string]*peer{}
+		}
+		all.byAddr[addr] = p
+		go p.pace(ctx)
+	}
+	p.connections++
+	return p
+}
+
+func (all *peers) leave(p *peer) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if p.connections--; p.connections == 0 {
+		p.stop()
+		delete(all.byAddr, p.addr)
+	}
+}
+
+func (p *peer) add(socket limitable, weight int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paths = append(slices.Clip(p.paths), &path{socket: socket, weight: weight, rate: spare.Unlimited})
+}
+
+func (p *peer) remove(socket limitable) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paths = slices.DeleteFunc(slices.Clone(p.paths), func(other *path) bool { return other.socket == socket })
+}
+
+func (p *peer) sending(bytes int) {
+	if p.sent.Add(int64(bytes)) >= wakeBytes {
+		wait.Signal(p.wake)
+	}
+}
+
+// pace takes steps for as long as bytes that yield are on their way.
+func (p *peer) pace(ctx context.Context) {
+	var budget spare.Budget
+	for last, busy := time.Now(), false; ; {
+		if !busy {
+			if _, err := wait.Receive(ctx, p.wake); err != nil {
+				return
+			}
+		}
+		if !wait.Sleep(ctx, spare.Interval) {
+			return
+		}
+		now := time.Now()
+		busy, last = p.step(&budget, now.Sub(last)), now
+	}
+}
+
+func (p *peer) step(budget *spare.Budget, elapsed time.Duration) (busy bool) {
+	p.sent.Store(0)
+	p.mu.Lock()
+	paths := p.paths
+	p.mu.Unlock()
+	seen := make([]spare.Path, len(paths))
+	for i, path := range paths {
+		now := path.socket.Sending()
+		arrived := max(now.Arrived, path.arrived) // a closed socket tells nothing
+		seen[i] = spare.Path{Weight: path.weight, Arrived: int64(arrived - path.arrived), Waiting: now.Waiting, Trip: now.Trip, Jitter: now.Jitter, Shortest: now.Shortest}
+		path.arrived, busy = arrived, busy || now.Waiting
+	}
+	for i, rate := range budget.Step(elapsed, p.others.Swap(0), seen) {
+		if path := paths[i]; rate != path.rate {
+			path.rate = rate
+			path.socket.Limit(rate)
+		}
+	}
+	return busy
+}

@@ -1,0 +1,69 @@
+package rpc
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/internal/cluster/rpc/spare"
+	"driftwood.example/driftwood/internal/system/congestion"
+)
+
+// fakeSocket gets 100 KB through between any two looks.
+type fakeSocket struct {
+	mu    sync.Mutex
+	state congestion.Sending
+	looks int
+	rate  uint32
+}
+
+func (s *fakeSocket) Sending() congestion.Sending {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.looks, s.state.Arrived = s.looks+1, s.state.Arrived+100_000
+	return s.state
+}
+
+func (s *fakeSocket) Limit(rate uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.rate = rate
+}
+
+// pass returns the looks in some time with a round trip, and the limit after that.
+func (s *fakeSocket) pass(span, trip time.Duration, waiting bool) (looks int, rate uint32) {
+	s.mu.Lock()
+	s.looks, s.state.Trip, s.state.Shortest, s.state.Waiting = 0, trip, time.Millisecond, waiting
+	s.mu.Unlock()
+	time.Sleep(span)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.looks, s.rate
+}
+
+func TestASocketIsLimitedOnlyBehindAQueueAndWatchedOnlyWhileItSends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var all peers
+		p, s := all.join("peer"), new(fakeSocket)
+		defer all.leave(p)
+		p.add(s, 1)
+		p.sending(100)
+		looks, _ := s.pass(time.Second, time.Millisecond, true)
+		require.Zero(t, looks)
+
+		p.sending(wakeBytes)
+		looks, rate := s.pass(time.Second, time.Millisecond, true)
+		require.Positive(t, looks)
+		require.Zero(t, rate, "the socket is left alone")
+		_, rate = s.pass(time.Second, 50*time.Millisecond, true)
+		require.InDelta(t, 300_000, rate, 100_000)
+		_, rate = s.pass(5*time.Second, time.Millisecond, true)
+		require.EqualValues(t, spare.Unlimited, rate)
+
+		looks, _ = s.pass(time.Minute, time.Millisecond, false)
+		require.LessOrEqual(t, looks, 2)
+	})
+}
