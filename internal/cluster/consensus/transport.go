@@ -20,7 +20,9 @@ import (
 
 const (
 	// maxLinkBytes is above what raft keeps in flight to a follower that answers.
-	maxLinkBytes     = 32 << 20
+	maxLinkBytes = 8 << 20
+	// maxSendBytes are read from the disk and encoded at once, which takes three times their size.
+	maxSendBytes     = 1 << 20
 	envelopeOverhead = 256
 	linkIdleTime     = time.Minute
 	// votersInterval is how often a link tells of the voters' incarnations, beside each answer to a probe.
@@ -58,33 +60,37 @@ func weigh(e core.Envelope) int64 {
 	return int64(bytes)
 }
 
-// receiveMessages reads no more until the loop has taken in the last.
-func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
-	for {
-		packets, err := pipe.Recv()
-		if err != nil {
-			return err
-		}
-		*packets = slices.DeleteFunc(*packets, n.fromReplaced)
-		envelopes := make([]core.Envelope, len(*packets))
-		for i, p := range *packets {
-			envelopes[i] = p.Envelope
-			if p.Raft != nil {
-				envelopes[i].Raft = new(pb.Message)
-				if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
-					return err
-				}
+func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) (err error) {
+	for err == nil {
+		err = n.receiveNext(ctx, pipe)
+	}
+	return err
+}
+
+// receiveNext returns once the loop has taken the envelopes in.
+func (n *Node) receiveNext(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
+	packets, err := pipe.Recv()
+	if err != nil {
+		return err
+	}
+	*packets = slices.DeleteFunc(*packets, n.fromReplaced)
+	envelopes := make([]core.Envelope, len(*packets))
+	for i, p := range *packets {
+		envelopes[i] = p.Envelope
+		if p.Raft != nil {
+			envelopes[i].Raft = new(pb.Message)
+			if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
+				return err
 			}
-		}
-		if _, err := ask(ctx, n, func() (struct{}, error) {
-			for _, e := range envelopes {
-				n.core.Receive(e)
-			}
-			return struct{}{}, nil
-		}); err != nil {
-			return err
 		}
 	}
+	_, err = ask(ctx, n, func() (struct{}, error) {
+		for _, e := range envelopes {
+			n.core.Receive(e)
+		}
+		return struct{}{}, nil
+	})
+	return err
 }
 
 // fromReplaced leaves the nodes of another group to the core, since a restored copy is no successor.
@@ -161,6 +167,9 @@ type peerStream struct {
 	pipe    *rpc.Pipe[[]packet, struct{}]
 	release context.CancelFunc
 	told    time.Time // of the voters
+
+	mayCatchUp func() bool
+	behind     *catchUp // nil while the member keeps up
 }
 
 func (ls *links) send(e core.Envelope) {
@@ -193,23 +202,38 @@ func (ls *links) start(r route) *peerStream {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, voters: ls.node.latestVoters, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, voters: ls.node.latestVoters, mayCatchUp: ls.node.mayCatchUp, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
-			filled, err := ls.fill(envelopes)
-			if err == nil {
-				err = l.deliver(ctx, filled)
-			}
-			for _, e := range envelopes {
-				l.queued.Add(-weigh(e))
-				if err != nil {
-					ls.lost(e)
-				}
-			}
+			ls.flush(ctx, l, envelopes)
 		}
 	})
 	return l
+}
+
+// flush sends a few at a time, and gives up the rest at a failure.
+func (ls *links) flush(ctx context.Context, l *peerStream, envelopes []core.Envelope) {
+	var err error
+	for len(envelopes) > 0 {
+		count, bytes := 1, weigh(envelopes[0])
+		for ; count < len(envelopes) && bytes+weigh(envelopes[count]) <= maxSendBytes; count++ {
+			bytes += weigh(envelopes[count])
+		}
+		some := envelopes[:count]
+		if err == nil {
+			var filled []core.Envelope
+			if filled, err = ls.fill(some); err == nil {
+				err = l.deliver(ctx, filled)
+			}
+		}
+		l.queued.Add(-bytes)
+		for i := 0; i < count && err != nil; i++ {
+			ls.lost(some[i])
+		}
+		clear(some)
+		envelopes = envelopes[count:]
+	}
 }
 
 // fill reads the disk in a link's goroutine, so that only the member which is behind waits for it.
@@ -238,6 +262,10 @@ func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (er
 			}
 		}
 	}
+	if l.catchesUp(envelopes) {
+		return l.sendBehind(ctx, packets)
+	}
+	l.endCatchUp()
 	// A stream that has lain idle may lead to a process that is gone, so its
 	// failure says nothing about a new one.
 	if l.pipe != nil && l.sendOrDrop(packets) == nil {

@@ -30,6 +30,7 @@ type leadership struct {
 	// recentCommits holds the commit index of two moments, the older first.
 	recentCommits [2]uint64
 	flow          flow
+	probed        map[model.NodeID]uint64 // where the last large append to each member began
 
 	electedWith Position // the last entry of the earlier terms
 	testimonies map[model.NodeID]Testimony
@@ -62,7 +63,7 @@ func (c *Core) followLeadership() {
 	}
 	if term != c.leadership.term {
 		c.leadership.close()
-		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}}
+		c.leadership = leadership{term: term, recentCommits: [2]uint64{c.state.Commit, c.state.Commit}, probed: map[model.NodeID]uint64{}}
 		c.leadership.electedWith, c.leadership.testimonies = c.last, map[model.NodeID]Testimony{}
 	}
 }
@@ -205,7 +206,8 @@ func (c *Core) HandOver(why string, among ...model.NodeID) (done bool, err error
 	return false, nil
 }
 
-// transfer starts to hand over to the healthy candidate with the longest log.
+// transfer starts to hand over to the healthy candidate with the longest log. One that is far behind would depose
+// the leader, and then lose.
 func (c *Core) transfer(candidates []Member, why string) bool {
 	if c.raft.BasicStatus().LeadTransferee != raft.None {
 		return true
@@ -213,7 +215,7 @@ func (c *Core) transfer(candidates []Member, why string) bool {
 	progress := c.progress()
 	var best model.NodeID
 	for _, m := range slices.Backward(without(candidates, c.Self.ID)) {
-		if c.healthy(m.ID) && progress[m.ID].Match >= progress[best].Match {
+		if c.healthy(m.ID) && !c.isFarBehind(progress[m.ID]) && progress[m.ID].Match >= progress[best].Match {
 			best = m.ID
 		}
 	}

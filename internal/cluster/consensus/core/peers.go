@@ -135,6 +135,7 @@ func (c *Core) send(m *pb.Message) {
 		if m.GetType() == pb.MsgVote && m.GetTerm() == c.state.Term && c.raft.BasicStatus().RaftState == raft.StateCandidate {
 			c.awaitVotes()
 		}
+		c.spareRepeatedProbe(m)
 		// Nothing is applied anywhere before it is on the leader's disk, so recovery
 		// is sure to find it with a voter.
 		if m.Commit != nil {
