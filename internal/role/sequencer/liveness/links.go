@@ -171,9 +171,10 @@ func (r reports) compareLinks(view *model.View, floor time.Duration) (allStrande
 }
 
 // findQueues finds the nodes whose own link is full. That delays even the quickest of their probes, long before any is late.
+// Busy cores do so too, on one node after another, so their part is left out.
 func (r reports) findQueues(all links, floor time.Duration) {
 	for id, peers := range all {
-		if queue := slices.Min(slices.Collect(maps.Values(peers))); len(peers) > 1 && queue > floor-probeFloor+queueFloor {
+		if queue := r.own(slices.Min(slices.Collect(maps.Values(peers))), id); len(peers) > 1 && queue > floor-probeFloor+queueFloor {
 			r.strain[id] = queue
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 )
 
@@ -79,4 +80,15 @@ func TestConsumersThatAreLateOnlyCostAnEdgeItsShareAtFirst(t *testing.T) {
 	require.Equal(t, model.Shares{9: 0.5}, c.judge.Shares())
 	c.run(time.Minute)
 	require.Zero(t, c.demotions)
+}
+
+func TestCoresThatAreBusyInTurnMoveNothing(t *testing.T) {
+	c := newCourt(9, 1)
+	for range 60 {
+		busy := model.NodeID(1 + c.random.IntN(9))
+		c.slowLinks(busy, 30*ms)
+		c.afflict(busy, func(p *control.Progress) { p.Stall = 20 * ms })
+		c.run(time.Second)
+		require.Empty(t, c.judge.Shares())
+	}
 }
