@@ -7,7 +7,7 @@ import time
 import urllib.request
 
 PREFIXES = ("driftwood_ingest_", "driftwood_edge_", "driftwood_work_", "driftwood_fence_", "driftwood_store_", "driftwood_sequencer_",
-            "driftwood_cluster_head", "driftwood_cluster_nodes", "driftwood_repair_sweeps", "process_cpu", "process_resident")
+            "driftwood_directory_", "driftwood_cluster_bytes", "driftwood_cluster_head", "driftwood_cluster_nodes", "driftwood_repair_sweeps", "process_cpu", "process_resident")
 
 
 def rows(path):

@@ -206,7 +206,7 @@ func (r *run) startConsumers(ctx context.Context) error {
 	}
 	shared := r.consumers
 	if slices.ContainsFunc(r.Scenario.Consumers, func(g scenario.ConsumerGroup) bool { return g.Apart }) {
-		shared = shared[:max(1, len(shared)-1)]
+		shared = shared[:max(1, len(shared)-max(1, r.Scenario.Machines.Apart))]
 	}
 	loads, apart := make([]int, len(r.consumers)), map[string][]consumer.Spec{}
 	specs := consumer.Plan(r.Scenario)
@@ -219,7 +219,8 @@ func (r *run) startConsumers(ctx context.Context) error {
 			apart[spec.Group] = append(apart[spec.Group], spec)
 			continue
 		} else if spec.Apart {
-			i = len(r.consumers) - 1
+			first := min(len(shared), len(loads)-1)
+			i = first + slices.Index(loads[first:], slices.Min(loads[first:]))
 		}
 		r.consumers[i].Specs, loads[i] = append(r.consumers[i].Specs, spec), loads[i]+spec.Weight()
 	}

@@ -63,18 +63,15 @@ func (d *Directory) serveFromAfar(w http.ResponseWriter, r *http.Request) {
 	_, _ = answer.Body.WriteTo(w) // It fails only if the client has left.
 }
 
-// RegisterOthers publishes accounts that are outside the network and never write, at random moments until an end.
-func (d *Directory) RegisterOthers(ctx context.Context, perSecond float64, host string, end time.Time) error {
+// RegisterOthers publishes accounts that are outside the network and never write, at random moments until ctx ends.
+func (d *Directory) RegisterOthers(ctx context.Context, perSecond float64, host string) {
 	var publishing sync.WaitGroup
 	defer publishing.Wait()
 	random := rand.New(rand.NewPCG(d.accounts, 0))
 	for account, due := uint32(d.accounts), time.Now(); ; account++ {
 		due = due.Add(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
-		if due.After(end) {
-			return nil
-		}
-		if err := pace.Until(ctx, due); err != nil {
-			return err
+		if pace.Until(ctx, due) != nil {
+			return
 		}
 		id := Identity{DID: record.PLCDID(0, account), Key: keys.Key{Account: account}, Host: host}
 		publishing.Go(func() { _ = d.Publish(ctx, id) }) // It fails only as ctx ends.

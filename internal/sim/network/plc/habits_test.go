@@ -1,6 +1,7 @@
 package plc
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -70,7 +71,9 @@ func TestAFarDirectoryAnswersAsOfHalfItsRoundTrip(t *testing.T) {
 func TestOthersRegisterAtTheirRateAndTheDemandIsCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := empty(Habits{})
-		require.NoError(t, d.RegisterOthers(t.Context(), 5, "", time.Now().Add(100*time.Second)))
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Second)
+		defer cancel()
+		d.RegisterOthers(ctx, 5, "")
 		require.InDelta(t, 500, strings.Count(get(d, "/export?after=0&count=1000").Body.String(), "\n"), 75)
 		for range 30 {
 			get(d, "/"+record.PLCDID(0, 0))
