@@ -9,12 +9,15 @@ const (
 	moveCost = 400 * time.Millisecond
 	// One stall is a hiccup too, so a look counts for at most longestLook, and for a delay of mostLate.
 	longestLook, mostLate = 150 * time.Millisecond, 1100 * time.Millisecond
-	// Its overload is over once it has been prompt for shedCalm.
+	// Its overload is over once it has been prompt, or within its share, for shedCalm.
 	shedCalm = 10 * time.Second
 	// Consumers go at a rate that would clear the surplus in shedSpan. All at once they would swamp the next edge.
 	shedSpan = time.Second
 	// Nobody goes for shedRespite after an election. The events of its pause are old already, and a move would add to that.
 	shedRespite = 3 * time.Second
+	// Where events come in bursts, most looks fall between two and see no delay, while the slowest burst holds a drain.
+	// So after one that took slowBurst, the edge counts as burstLate until two more have come.
+	slowBurst, burstLate = 300 * time.Millisecond, 2 * lateEdge
 )
 
 // Shedder decides which consumers an edge sends elsewhere: one that is late, and over a tenth above its share, gives up its surplus.
@@ -25,7 +28,12 @@ type Shedder struct {
 	began, lastLate time.Time     // of the overload
 	term            uint64
 	elected         time.Time
+	gathering       time.Duration
+	lateUntil       time.Time // for a slow burst
 }
+
+// NoteGathering takes how long events are gathered for each burst, or 0 if they come evenly.
+func (s *Shedder) NoteGathering(gathering time.Duration) { s.gathering = gathering }
 
 // NoteTerm takes the term of the last leader that the edge has heard, or 0.
 func (s *Shedder) NoteTerm(now time.Time, term uint64) {
@@ -37,17 +45,22 @@ func (s *Shedder) NoteTerm(now time.Time, term uint64) {
 
 // Observe takes how late the edge is, the weight of its consumers, and its share of the cluster's, or 0 if that is unknown.
 func (s *Shedder) Observe(now time.Time, late time.Duration, weight, share int) Quota {
+	if late >= slowBurst {
+		s.lateUntil = now.Add(2 * s.gathering)
+	} else if now.Before(s.lateUntil) {
+		late = max(late, burstLate)
+	}
 	elapsed := min(now.Sub(s.looked), longestLook)
 	added := time.Duration(float64(min(late, mostLate)-lateEdge) * elapsed.Seconds())
 	s.looked, s.harm = now, min(max(s.harm+added, 0), moveCost*5/4)
-	if late < lateEdge {
+	if late < lateEdge || share == 0 || 10*weight <= 11*share {
 		return Quota{}
 	}
 	if now.Sub(s.lastLate) > shedCalm {
 		s.began = now
 	}
 	s.lastLate = now
-	if s.harm < moveCost || share == 0 || 10*weight <= 11*share || now.Sub(s.elected) < shedRespite {
+	if s.harm < moveCost || now.Sub(s.elected) < shedRespite {
 		return Quota{}
 	}
 	surplus := weight - share

@@ -15,7 +15,10 @@ var epoch = time.Unix(1e6, 0)
 
 // firstShed returns when an edge first gives a consumer up, or 0. Its delays come round again, one for each tick.
 func firstShed(weight, share int, delays ...time.Duration) time.Duration {
-	var s Shedder
+	return firstShedOf(Shedder{}, weight, share, delays...)
+}
+
+func firstShedOf(s Shedder, weight, share int, delays ...time.Duration) time.Duration {
 	s.Observe(epoch, 0, weight, share)
 	for at := tick; at < time.Minute; at += tick {
 		if quota := s.Observe(epoch.Add(at), delays[int(at/tick-1)%len(delays)], weight, share); quota.Take(1, epoch.Add(-time.Hour)) {
@@ -35,6 +38,19 @@ func TestSheddingNeedsALastingDelayAndMoreThanAShare(t *testing.T) {
 	require.Zero(t, firstShed(20, 10, append(make([]time.Duration, 30), time.Second, time.Second)...), "hiccups")
 	require.Zero(t, firstShed(11, 10, time.Second), "it has about its share")
 	require.Zero(t, firstShed(20, 0, time.Second), "it is the only edge")
+}
+
+// A consumer's delay shows when its burst has been written, so only one look in seven has it.
+func TestACrowdThatHoldsADrainIsShedThoughEventsComeInBursts(t *testing.T) {
+	const ms = time.Millisecond
+	var paced Shedder
+	paced.NoteGathering(800 * ms)
+	burst := func(took time.Duration) []time.Duration { return append(make([]time.Duration, 6), took) }
+	require.InDelta(t, 3, firstShedOf(paced, 20, 10, burst(600*ms)...).Seconds(), 1)
+	require.InDelta(t, 4, firstShedOf(paced, 20, 10, append(burst(600*ms), burst(200*ms)...)...).Seconds(), 1, "every other burst is slow")
+	require.Zero(t, firstShedOf(paced, 20, 10, burst(250*ms)...), "bursts that are soon read")
+	require.Zero(t, firstShedOf(paced, 20, 10, append(make([]time.Duration, 60), time.Second, time.Second)...), "hiccups")
+	require.Zero(t, firstShedOf(paced, 11, 10, burst(600*ms)...), "it has about its share")
 }
 
 func TestNobodyIsMovedJustAfterAnElection(t *testing.T) {
@@ -64,6 +80,20 @@ func TestAConsumerThatKnowsOneEdgeIsClosedEverMoreSeldom(t *testing.T) {
 		}
 	}
 	require.InDelta(t, 11, closed, 2)
+}
+
+// In a drain every edge is a little late, for as long as it lasts.
+func TestAHerdIsPassedOnThoughTheEdgeWasLateLongBeforeItCame(t *testing.T) {
+	var s Shedder
+	came := epoch.Add(10 * time.Minute)
+	for now := epoch; now.Before(came); now = now.Add(tick) {
+		s.Observe(now, 200*time.Millisecond, 10, 10)
+	}
+	var quota Quota
+	for now := came; now.Before(came.Add(time.Second)); now = now.Add(tick) {
+		quota = s.Observe(now, 600*time.Millisecond, 40, 10)
+	}
+	require.True(t, quota.Take(1, came))
 }
 
 type modelConsumer struct {
