@@ -185,6 +185,9 @@ func (w *world) admit() {
 		w.relayBusy = later(w.relayBusy, w.now).Add(seconds(float64(it.Cost) / w.relay))
 		done := w.relayBusy.Add(w.trip)
 		fenced := done.Truncate(cmp.Or(w.fence, 1)).Add(w.fence).Sub(done)
+		if w.paced && it.Arrived().Before(w.now.Truncate(w.fence)) {
+			fenced = 0 // the last poll covers it
+		}
 		w.batches = append(w.batches, batch{it, done.Add(fenced + w.quorum), fenced})
 	}
 }

@@ -34,6 +34,8 @@ type Item struct {
 	Admitted time.Time
 	Bulk     bool
 	Class    window.Class
+	// Gathered says that it waits for a poll of the directory as if it had been read only then.
+	Gathered bool
 	// Limited says that it waited there for a limit on its own host, and not for the relay.
 	Limited bool
 	// Queued is how long it waited there for this node alone.
@@ -216,3 +218,11 @@ func Describe(err error) string {
 
 // Waits reports whether the item waits for the directory, or has.
 func (it *Item) Waits() bool { return it.buffered }
+
+// Arrived is the moment after which the directory's feed must be read for the item.
+func (it *Item) Arrived() time.Time {
+	if it.Gathered {
+		return it.Admitted
+	}
+	return it.Read
+}
