@@ -63,6 +63,7 @@ func (s *Store) FollowPlan(ctx context.Context, recount bool) error {
 	}
 	findings.Scrub = s.whole
 	findings.Mend = append(findings.Mend, plan.Inherit...)
+	findings.putLastCopiesFirst(s.Self, s.Control.View().Serves)
 	s.workQueue.set(findings)
 	keep := slices.Concat(plan.Keep, s.surplus.hold(plan.Surplus), s.inheriting(plan.Inherit))
 	slices.Sort(keep)

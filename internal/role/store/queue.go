@@ -57,12 +57,30 @@ func (c *workQueue) take(now time.Time) (_ model.Extent, urgent bool, idle <-cha
 	for c.next < len(c.findings.Mend) {
 		e := c.findings.Mend[c.next]
 		c.next++
-		if !c.busy[e.ID] && !now.Before(c.setbacks[e.ID].until) {
+		if c.isDue(e.ID, now) {
 			c.busy[e.ID] = true
 			return e, slices.Contains(c.findings.Urgent, e.ID), nil
 		}
 	}
 	return model.Extent{}, false, c.changed
+}
+
+func (c *workQueue) isDue(id model.ExtentID, now time.Time) bool {
+	return !c.busy[id] && !now.Before(c.setbacks[id].until)
+}
+
+func (c *workQueue) isLast(id model.ExtentID) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.findings.isLast(id)
+}
+
+// outranked reports whether a file with one copy left waits for the mender of one that has more.
+func (c *workQueue) outranked(id model.ExtentID, now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	waiting := c.findings.Mend[min(c.next, len(c.findings.Last)):len(c.findings.Last)]
+	return !c.findings.isLast(id) && slices.ContainsFunc(waiting, func(e model.Extent) bool { return c.isDue(e.ID, now) })
 }
 
 // finish returns how long the copy is now left alone: 0 after a success.

@@ -14,6 +14,7 @@ type Findings struct {
 	Report control.StoreReport
 	Mend   []model.Extent   // to check or complete, those with the fewest whole copies first
 	Urgent []model.ExtentID // of those, the ones that may take the workspace
+	Last   []model.ExtentID // of those, the ones that only one store can still give, in rising order
 	Scrub  []model.Extent   // believed whole
 }
 
@@ -37,6 +38,25 @@ func Review(self model.NodeID, plan *control.StorePlan, copies map[model.ExtentI
 	slices.Sort(f.Report.Unplaced)
 	slices.SortStableFunc(f.Mend, func(a, b model.Extent) int { return cmp.Compare(len(a.Whole), len(b.Whole)) })
 	return f
+}
+
+// putLastCopiesFirst goes by the other stores that serve now. A new file is none of them, since what it was made of is still there.
+func (f *Findings) putLastCopiesFirst(self model.NodeID, serves func(model.NodeID) bool) {
+	var last, rest []model.Extent
+	for _, e := range f.Mend {
+		if e.ReportsDue == 0 && model.Count(e.Whole, func(id model.NodeID) bool { return id != self && serves(id) }) == 1 {
+			last, f.Last = append(last, e), append(f.Last, e.ID)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	slices.Sort(f.Last)
+	f.Mend = append(last, rest...)
+}
+
+func (f *Findings) isLast(id model.ExtentID) bool {
+	_, found := slices.BinarySearch(f.Last, id)
+	return found
 }
 
 func (f *Findings) review(self model.NodeID, e model.Extent, ours disk.Copy) {
