@@ -10,6 +10,9 @@ import (
 	"driftwood.example/driftwood/internal/cluster/rpc/mux"
 )
 
+// A frame that yields is acknowledged at once from promptBytes on. To wait for the next request would look like a queue to its sender.
+const promptBytes = 4 << 10
+
 func newByteCounts() *prometheus.CounterVec {
 	return prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "driftwood_cluster_bytes_total", Help: "Bytes to and from other nodes, by call.",
@@ -43,6 +46,7 @@ type tally struct {
 	in, out prometheus.Counter
 	peer    *peer
 	yields  bool
+	socket  limitable
 	frames  atomic.Uint64 // that it has received
 }
 
@@ -70,7 +74,7 @@ func (m *meter) Tally(name string, tag mux.Tag) mux.Tally {
 		m.peer.add(m.socket, weight)
 	}
 	label := kind.method + purpose.label
-	t := &tally{in: m.n.bytes.WithLabelValues(label, "in"), out: m.n.bytes.WithLabelValues(label, "out"), peer: m.peer, yields: m.yields}
+	t := &tally{in: m.n.bytes.WithLabelValues(label, "in"), out: m.n.bytes.WithLabelValues(label, "out"), peer: m.peer, yields: m.yields, socket: m.socket}
 	m.tallies.Store(kind, t)
 	return t
 }
@@ -105,6 +109,8 @@ func (t *tally) Received(bytes int) {
 	t.frames.Add(1)
 	if !t.yields {
 		t.peer.others.Add(int64(bytes))
+	} else if bytes >= promptBytes {
+		t.socket.Acknowledge()
 	}
 }
 

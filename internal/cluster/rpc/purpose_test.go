@@ -74,13 +74,13 @@ func TestOnlyBulkWithAPurposeYieldsAndBothEndsKnowIt(t *testing.T) {
 	}
 	require.Equal(t, map[string][]int{caller.Addr(): nil}, server.Yielding())
 
-	for _, purpose := range []rpc.Purpose{rpc.Copy, rpc.Upkeep, rpc.LastCopy, rpc.History} {
+	for _, purpose := range []rpc.Purpose{rpc.Copy, rpc.NewCopy, rpc.Upkeep, rpc.LastCopy, rpc.History} {
 		_, err = fetch.Call(rpc.For(t.Context(), purpose), caller, server.Addr(), new(0))
 		require.NoError(t, err)
 	}
 	// The server has the address from the name of the call, which it reads as release 0.8 does.
-	require.Equal(t, map[string][]int{caller.Addr(): {1, 4}}, server.Yielding())
-	require.Equal(t, map[string][]int{server.Addr(): {1, 4}}, caller.Yielding())
+	require.Equal(t, map[string][]int{caller.Addr(): {1, 3, 8}}, server.Yielding())
+	require.Equal(t, map[string][]int{server.Addr(): {1, 3, 8}}, caller.Yielding())
 
 	caller.Close()
 	require.Eventually(t, func() bool { return len(server.Yielding())+len(caller.Yielding()) == 0 }, time.Minute, time.Millisecond)

@@ -39,6 +39,7 @@ type peer struct {
 type limitable interface {
 	Sending() congestion.Sending
 	Limit(rate uint32)
+	Acknowledge()
 }
 
 type path struct {
@@ -97,9 +98,15 @@ func (p *peer) sending(bytes int) {
 func (p *peer) pace(ctx context.Context) {
 	var budget spare.Budget
 	for last, busy := time.Now(), false; ; {
+		var forgotten <-chan time.Time
+		if !busy && budget.Limits() {
+			forgotten = time.After(spare.Memory)
+		}
 		if !busy {
-			if _, err := wait.Receive(ctx, p.wake); err != nil {
-				return
+			select {
+			case <-p.wake:
+			case <-forgotten:
+			case <-ctx.Done():
 			}
 		}
 		if !wait.Sleep(ctx, spare.Interval) {

@@ -33,6 +33,8 @@ func (s *fakeSocket) Limit(rate uint32) {
 	s.rate = rate
 }
 
+func (s *fakeSocket) Acknowledge() {}
+
 // pass returns the looks in some time with a round trip, and the limit after that.
 func (s *fakeSocket) pass(span, trip time.Duration, waiting bool) (looks int, rate uint32) {
 	s.mu.Lock()
@@ -59,11 +61,13 @@ func TestASocketIsLimitedOnlyBehindAQueueAndWatchedOnlyWhileItSends(t *testing.T
 		require.Positive(t, looks)
 		require.Zero(t, rate, "the socket is left alone")
 		_, rate = s.pass(time.Second, 50*time.Millisecond, true)
-		require.InDelta(t, 300_000, rate, 100_000)
-		_, rate = s.pass(5*time.Second, time.Millisecond, true)
+		require.InDelta(t, 150_000, rate, 50_000)
+		_, rate = s.pass(6*time.Second, time.Millisecond, true)
 		require.EqualValues(t, spare.Unlimited, rate)
 
-		looks, _ = s.pass(time.Minute, time.Millisecond, false)
-		require.LessOrEqual(t, looks, 2)
+		s.pass(time.Second, 50*time.Millisecond, true)
+		looks, rate = s.pass(time.Hour, 50*time.Millisecond, false)
+		require.LessOrEqual(t, looks, 3)
+		require.EqualValues(t, spare.Unlimited, rate, "a later read finds no limit from long ago")
 	})
 }

@@ -40,3 +40,10 @@ func (socket Socket) Limit(rate uint32) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
 }
+
+// Acknowledge has the kernel do so now for what has come, and not wait for something to send that with.
+func (socket Socket) Acknowledge() {
+	_ = socket.Control(func(fd uintptr) { // fails only once closed
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
+	})
+}

@@ -12,19 +12,24 @@ import (
 // Interval is how often to take a Step while there is something to send.
 const Interval = 20 * time.Millisecond
 
+// Memory is how long a limit outlasts the last bytes. Take one more step then.
+const Memory = 30 * time.Second
+
 // Unlimited is the rate until a queue has been seen, and again once it has long been gone.
 const Unlimited = math.MaxUint32
 
 const (
 	// A round trip may double, and grow by so much more, before that counts as a queue.
 	tolerance = 5 * time.Millisecond
-	// For each unit of weight a sender keeps so many bytes in the queue. So senders that share a link divide it by their weights.
-	queuedBytes = 8 << 10
-	// leastRate, in bytes a second, ends any read in time.
-	leastRate = 256 << 10
+	// For each unit of weight a sender may keep so many bytes in the queue. So no sender crowds out another, and the least spare goes by weight.
+	queuedBytes = 4 << 10
+	// leastRate, in bytes a second on each connection, ends any read in time.
+	leastRate = 128 << 10
 	// The round trip tells of a change some steps late, so one step changes the rate by no more than this.
 	// It only creeps up while the round trip is long, even if that may be jitter.
 	rise, creep, fall = 1.08, 1.02, 0.7
+	// After a gap, the rate rises as in so many steps.
+	mostSteps = 10
 	// A feed that fills a link for good must yield too. Over patience, the least rate grows to one part in
 	// owedPart of the other bytes between the two nodes, which are averaged over othersMemory.
 	patience, owedPart, othersMemory = time.Minute, 4, time.Second
@@ -56,7 +61,9 @@ func (b *Budget) Step(elapsed time.Duration, others int64, paths []Path) []uint3
 	b.others += (float64(others)/elapsed.Seconds() - b.others) * min(elapsed.Seconds()/othersMemory.Seconds(), 1)
 	b.unheard += elapsed
 	all := join(paths)
-	if all.Arrived > 0 { // or else the round trip is an old one
+	if !all.Waiting && b.unheard >= Memory {
+		*b = Budget{}
+	} else if all.Arrived > 0 { // or else the round trip is an old one
 		b.adjust(all)
 		b.unheard = 0
 	}
@@ -67,11 +74,14 @@ func (b *Budget) Step(elapsed time.Duration, others int64, paths []Path) []uint3
 			among += p.Weight
 		}
 		if rates[i] = Unlimited; b.rate > 0 {
-			rates[i] = uint32(b.rate * float64(p.Weight) / float64(among))
+			rates[i] = uint32(max(b.rate*float64(p.Weight)/float64(among), leastRate))
 		}
 	}
 	return rates
 }
+
+// Limits reports whether the last step has left a limit.
+func (b *Budget) Limits() bool { return b.rate > 0 }
 
 // join makes one path of those that are busy, with the shortest queue that any has just seen.
 func join(paths []Path) (all Path) {
@@ -98,14 +108,15 @@ func (b *Budget) adjust(p Path) {
 		b.held = max(b.held-b.unheard, 0)
 	}
 	goal := max(fair, leastRate, owed*b.held.Seconds()/patience.Seconds())
-	steps := min(b.unheard.Seconds()/p.Shortest.Seconds(), 1) // a distant peer tells of a step only after a round trip
+	// A distant peer tells of a step only after a round trip, and a slow connection only with each packet.
+	steps := min(b.unheard.Seconds()/max(p.Shortest, Interval).Seconds(), mostSteps)
 	switch {
 	case p.queue() > 0 && (b.rate == 0 || goal < b.rate):
 		from := cmp.Or(b.rate, Unlimited)
 		if p.Waiting || b.rate == 0 { // it may be far above what the link takes
 			from = min(from, 2*float64(p.Arrived)/Interval.Seconds())
 		}
-		b.rate = max(goal, from*math.Pow(fall, steps))
+		b.rate = max(goal, from*math.Pow(fall, min(steps, 1)))
 	case !p.Waiting: // a rate that is not used proves nothing
 	case p.queue()+2*p.Jitter > 0:
 		b.rate = min(goal, b.rate*math.Pow(creep, steps))

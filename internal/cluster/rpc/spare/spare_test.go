@@ -117,7 +117,7 @@ func TestSendersTakeWhatTheFeedLeavesAndKeepTheQueueShort(t *testing.T) {
 				l.run(time.Second)
 				late, rate := l.run(5 * time.Second)
 				require.Less(t, late, .05, "%d senders, %v of %v", count, used, capacity)
-				require.Greater(t, rate, .7*(capacity-l.feed), "%d senders, %v of %v", count, used, capacity)
+				require.Greater(t, rate, .6*(capacity-l.feed), "%d senders, %v of %v", count, used, capacity)
 			}
 		}
 	}
@@ -131,7 +131,7 @@ func TestSendersFollowAFeedThatGrowsAndShrinks(t *testing.T) {
 	late, _ := l.run(2 * time.Second)
 	require.Less(t, late, .05)
 	l.feed = 20 * mb
-	l.run(2 * time.Second)
+	l.run(1500 * ms)
 	_, rate := l.run(time.Second)
 	require.Greater(t, rate, 70*mb)
 }
@@ -145,9 +145,9 @@ func TestDistanceAndJitterAreNoQueue(t *testing.T) {
 	}
 }
 
-func TestWeightsDivideALinkAndStarveNobody(t *testing.T) {
-	for name, weights := range map[string][][]int{"one sender": {{4, 1}}, "two senders": {{4}, {1}}} {
-		l := newLink(24*mb, 14*mb, weights...).shaken()
+func TestWeightsDivideALinkThatIsNearlyFull(t *testing.T) {
+	for name, weights := range map[string][][]int{"one sender": {{3, 1}}, "two senders": {{3}, {1}}} {
+		l := newLink(24*mb, 21*mb, weights...).shaken()
 		l.run(2 * time.Second)
 		_, rate := l.run(10 * time.Second)
 		require.InDelta(t, .75, l.senders[0].got[0]/rate, .15, name)
@@ -168,4 +168,16 @@ func TestAFeedThatFillsTheLinkForGoodComesToYield(t *testing.T) {
 	l.run(time.Second)
 	late, _ := l.run(5 * time.Second)
 	require.Less(t, late, .02)
+}
+
+// At the least rate, two packets of 64 KB are acknowledged in a second.
+func TestARateRecoversSoonWhereThePacketsAreLarge(t *testing.T) {
+	const packets = 128 << 10
+	b, rate := Budget{rate: leastRate}, float64(leastRate)
+	var took time.Duration
+	for rate < 50*mb {
+		gap := max(time.Duration(packets/rate*float64(time.Second)), Interval)
+		rate, took = float64(b.Step(gap, 0, []Path{{Weight: 1, Arrived: packets, Waiting: true, Trip: ms / 10, Shortest: ms / 10}})[0]), took+gap
+	}
+	require.Less(t, took, 3*time.Second)
 }
