@@ -67,7 +67,7 @@ func (m *meter) Tally(name string, tag mux.Tag) mux.Tally {
 		kind.purpose = 0
 	}
 	if m.peer == nil {
-		m.peer = m.n.peers.join(from)
+		m.peer = m.n.peers.join(from, m.socket)
 	}
 	if weight := weights[purpose.lane]; weight > 0 && !m.yields {
 		m.yields = true
@@ -99,8 +99,7 @@ func (m *meter) answers(method string) uint64 {
 // Ended implements mux.Meter.
 func (m *meter) Ended() {
 	if m.peer != nil {
-		m.peer.remove(m.socket)
-		m.n.peers.leave(m.peer)
+		m.n.peers.leave(m.peer, m.socket)
 	}
 }
 

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,9 @@ import (
 // wakeBytes are too few to fill a link, and spare a node that only sends requests most of the steps.
 const wakeBytes = 64 << 10
 
+// measureAfter is how long the distance to a peer is taken as known.
+const measureAfter = 5 * time.Second
+
 // peers has the nodes to which there is a connection, by address. The zero value is ready.
 type peers struct {
 	mu     sync.Mutex
@@ -24,15 +28,19 @@ type peers struct {
 // peer holds the connections that yield to its budget. The kernel times their round trips, which no pause of
 // either process lengthens, and spaces their packets.
 type peer struct {
-	addr        string
-	connections int // the mutex of the peers guards it
-	stop        context.CancelFunc
-	wake        chan struct{}
+	addr string
+	stop context.CancelFunc
+	wake chan struct{}
 	// These are the bytes since the last step: those that yield, and all the others either way.
 	sent, others atomic.Int64
 
-	mu    sync.Mutex
-	paths []*path
+	// These belong to the goroutine that takes the steps.
+	shortest time.Duration
+	measured time.Time
+
+	mu      sync.Mutex  // taken after that of the peers
+	sockets []limitable // of all its connections
+	paths   []*path
 }
 
 // limitable is a congestion.Socket.
@@ -50,7 +58,7 @@ type path struct {
 	rate    uint32
 }
 
-func (all *peers) join(addr string) *peer {
+func (all *peers) join(addr string, socket limitable) *peer {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	p := all.byAddr[addr]
@@ -63,14 +71,19 @@ func (all *peers) join(addr string) *peer {
 		all.byAddr[addr] = p
 		go p.pace(ctx)
 	}
-	p.connections++
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sockets = append(slices.Clip(p.sockets), socket)
 	return p
 }
 
-func (all *peers) leave(p *peer) {
+func (all *peers) leave(p *peer, socket limitable) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if p.connections--; p.connections == 0 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.paths = slices.DeleteFunc(slices.Clone(p.paths), func(other *path) bool { return other.socket == socket })
+	if p.sockets = slices.DeleteFunc(slices.Clone(p.sockets), func(other limitable) bool { return other == socket }); len(p.sockets) == 0 {
 		p.stop()
 		delete(all.byAddr, p.addr)
 	}
@@ -80,12 +93,6 @@ func (p *peer) add(socket limitable, weight int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.paths = append(slices.Clip(p.paths), &path{socket: socket, weight: weight, rate: spare.Unlimited})
-}
-
-func (p *peer) remove(socket limitable) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.paths = slices.DeleteFunc(slices.Clone(p.paths), func(other *path) bool { return other.socket == socket })
 }
 
 func (p *peer) sending(bytes int) {
@@ -120,13 +127,16 @@ func (p *peer) pace(ctx context.Context) {
 func (p *peer) step(budget *spare.Budget, elapsed time.Duration) (busy bool) {
 	p.sent.Store(0)
 	p.mu.Lock()
-	paths := p.paths
+	paths, sockets := p.paths, p.sockets
 	p.mu.Unlock()
+	if time.Since(p.measured) > measureAfter {
+		p.shortest, p.measured = shortestTrip(sockets), time.Now()
+	}
 	seen := make([]spare.Path, len(paths))
 	for i, path := range paths {
 		now := path.socket.Sending()
 		arrived := max(now.Arrived, path.arrived) // a closed socket tells nothing
-		seen[i] = spare.Path{Weight: path.weight, Arrived: int64(arrived - path.arrived), Waiting: now.Waiting, Trip: now.Trip, Jitter: now.Jitter, Shortest: now.Shortest}
+		seen[i] = spare.Path{Weight: path.weight, Arrived: int64(arrived - path.arrived), Waiting: now.Waiting, Trip: now.Trip, Jitter: now.Jitter, Shortest: min(now.Shortest, p.shortest)}
 		path.arrived, busy = arrived, busy || now.Waiting
 	}
 	for i, rate := range budget.Step(elapsed, p.others.Swap(0), seen) {
@@ -136,4 +146,15 @@ func (p *peer) step(budget *spare.Budget, elapsed time.Duration) (busy bool) {
 		}
 	}
 	return busy
+}
+
+// shortestTrip asks all connections, since one that was dialled over a full link takes the queue for distance.
+func shortestTrip(sockets []limitable) time.Duration {
+	shortest := time.Duration(math.MaxInt64)
+	for _, socket := range sockets {
+		if trip := socket.Sending().Shortest; trip > 0 {
+			shortest = min(shortest, trip)
+		}
+	}
+	return shortest
 }

@@ -38,7 +38,7 @@ func (s *fakeSocket) Acknowledge() {}
 // pass returns the looks in some time with a round trip, and the limit after that.
 func (s *fakeSocket) pass(span, trip time.Duration, waiting bool) (looks int, rate uint32) {
 	s.mu.Lock()
-	s.looks, s.state.Trip, s.state.Shortest, s.state.Waiting = 0, trip, time.Millisecond, waiting
+	s.looks, s.state.Trip, s.state.Waiting = 0, trip, waiting
 	s.mu.Unlock()
 	time.Sleep(span)
 	s.mu.Lock()
@@ -49,8 +49,11 @@ func (s *fakeSocket) pass(span, trip time.Duration, waiting bool) (looks int, ra
 func TestASocketIsLimitedOnlyBehindAQueueAndWatchedOnlyWhileItSends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var all peers
-		p, s := all.join("peer"), new(fakeSocket)
-		defer all.leave(p)
+		// Only the older connection has ever found the link empty.
+		older, s := &fakeSocket{state: congestion.Sending{Shortest: time.Millisecond}}, &fakeSocket{state: congestion.Sending{Shortest: 50 * time.Millisecond}}
+		defer all.leave(all.join("peer", older), older)
+		p := all.join("peer", s)
+		defer all.leave(p, s)
 		p.add(s, 1)
 		p.sending(100)
 		looks, _ := s.pass(time.Second, time.Millisecond, true)
@@ -67,7 +70,7 @@ func TestASocketIsLimitedOnlyBehindAQueueAndWatchedOnlyWhileItSends(t *testing.T
 
 		s.pass(time.Second, 50*time.Millisecond, true)
 		looks, rate = s.pass(time.Hour, 50*time.Millisecond, false)
-		require.LessOrEqual(t, looks, 3)
+		require.LessOrEqual(t, looks, 5)
 		require.EqualValues(t, spare.Unlimited, rate, "a later read finds no limit from long ago")
 	})
 }
