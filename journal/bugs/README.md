@@ -10,7 +10,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | crowded shelves | x-hosts/01 | [note](bug-0.8-x-hosts-01-a-shelf-displaces-commits.md) |
 | slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
-| status before a late key | x-accounts/03 | [note](bug-0.8-x-accounts-03-status-before-a-late-key.md) |
 | restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md), [its cost](bug-0.8-x-hosts-02-second-head-costs-commits.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |

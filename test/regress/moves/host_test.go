@@ -35,6 +35,7 @@ type host struct {
 	dids   []string
 	wakers socket.Wakers
 
+	failure                 int // the status of every call, if set
 	limit                   int // 0 for none
 	windowEnds              time.Time
 	inWindow, asked, denied int
@@ -107,6 +108,10 @@ func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.failure != 0 {
+		w.WriteHeader(h.failure)
+		return
+	}
 	if method == ".getRepo" {
 		if repo := h.repos[r.FormValue("did")]; repo != nil && repo.status == "" {
 			_, _ = w.Write(repo.Export(0))

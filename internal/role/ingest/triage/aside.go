@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/atproto/event"
 	"driftwood.example/driftwood/internal/atproto/sig"
+	"driftwood.example/driftwood/internal/atproto/tid"
 	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -44,6 +45,7 @@ type aside struct {
 	awaited  bool      // a barrier waits for a newer answer
 	failing  time.Time // since when readings have brought nothing
 	audited  bool      // at the last query, the sequencer could tell a former host's refusal from a stranger's
+	moot     tid.TID   // no status waits for commits up to it: the feed is past them, or they need a head
 
 	since, next time.Time // when gone last grew; when to ask or read again
 }
@@ -195,6 +197,9 @@ func (c *Core) refuseForNow(it *Item, now time.Time) {
 		}
 		if place.Shelved = it.shelved; a != nil && (!it.again || !a.due) {
 			c.addGone(a, place, now)
+			if it.early {
+				a.moot = max(a.moot, place.Rev)
+			}
 			if !place.Refused {
 				it.Event.Rev = 0
 			}
@@ -240,7 +245,11 @@ func (l *line) gone() *aside {
 // blocks reports an item that must wait until the events before it have been read again.
 func (l *line) blocks(it *Item) bool {
 	a := l.gone()
-	return a != nil && a.due && (it.Position.Epoch > a.gone.Epoch || it.Position.Cursor > a.gone.From)
+	return a != nil && a.due && a.precedes(it)
+}
+
+func (a *aside) precedes(it *Item) bool {
+	return it.Position.Epoch > a.gone.Epoch || it.Position.Cursor > a.gone.From
 }
 
 // outlive forgets commits that failed with the key with which a later one has verified: their place in the chain is taken.

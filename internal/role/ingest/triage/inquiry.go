@@ -145,7 +145,7 @@ func (c *Core) Stored(q *Query, answer []control.StoredIdentity, now time.Time) 
 			continue
 		}
 		if a := l.gone(); a != nil {
-			a.audited = audited[l.did]
+			a.audited, a.moot = audited[l.did], max(a.moot, answer[i].Relayed.Rev)
 		}
 		c.probed(l, &answer[i], q, now)
 		if l.source.dropped || len(l.items) == 0 {

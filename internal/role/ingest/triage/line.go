@@ -175,7 +175,8 @@ func (c *Core) advance(l *line, now time.Time) {
 	blocked := false
 	for len(l.items) > 0 {
 		it := l.items[0]
-		if blocked = l.blocks(it); blocked {
+		_, awaitsKey := l.awaitsKey(now)
+		if blocked = awaitsKey || l.blocks(it); blocked {
 			c.suspend(l, now)
 			break
 		}

@@ -193,7 +193,11 @@ func (c *Core) shed(l *line, now time.Time) {
 func (c *Core) setAside(l *line, now time.Time) {
 	st, gone := l.stall, l.gone()
 	blocked, unanswered := gone != nil && gone.due, l.unsure() > 0 && !st.unanswered.IsZero()
-	if !blocked && !unanswered && (!st.denied || l.mismatched == 0) {
+	lookup, awaitsKey := l.awaitsKey(now)
+	if awaitsKey && !now.Before(lookup) {
+		c.owe(l, lookup, now)
+	}
+	if !blocked && !unanswered && !awaitsKey && (!st.denied || l.mismatched == 0) {
 		return
 	}
 	c.passOver(l, now)

@@ -38,9 +38,10 @@ func (m *Machine) judgeNotice(a open, c *model.Claim, at storage.Spot, how circu
 		}
 		return model.Replayed
 	}
-	if c.Kind == model.ClaimAccount && (m.overtakesUnread(a, c.Status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)) && !m.isOnShelf(c) {
+	if c.Kind == model.ClaimAccount && !m.hasComeBack(a, c, how) && m.waitsForUnread(a, c.Status) {
 		m.withholdForATime(a, c, how, "a status waits for commits that are to be read again") // that reading brings it too
 		m.shelveBehindUnread(a, c, at)
+		m.seekSoon(a)
 		return model.Noted
 	}
 	m.noteNotice(a, c)

@@ -30,6 +30,15 @@ func (m *Machine) isRecalling(a open) bool {
 	return a.unreadAt(a.Place.Home).Shelved && m.Aside.Recalling(m.hosts.ByID(a.Place.Home), a.did)
 }
 
+// hasComeBack reports a shelved status that ingest has kept behind the unread commits. It may have shelved one for other commits' sake.
+func (m *Machine) hasComeBack(a open, c *model.Claim, how circumstances) bool {
+	if m.isRecalling(a) {
+		return m.isOnShelf(c) && m.Aside.Heard(m.hosts.ByID(c.Host), a.did, how.asides)
+	}
+	at := a.unreadAt(c.Host).At
+	return m.isOnShelf(c) && (at.Seq == 0 || at.Seq > c.HostSeq)
+}
+
 // shelveBehindUnread keeps a status that waits for such commits, so that it comes back with them. With no room, the account's check makes up for it.
 func (m *Machine) shelveBehindUnread(a open, c *model.Claim, at storage.Spot) {
 	if h := m.hosts.ByID(c.Host); a.unreadAt(h.ID).Shelved && m.shelve(c, at) && m.isRecalling(a) {

@@ -25,10 +25,14 @@ func (m *Machine) waitForTurn(a open, h *hosts.Row) bool {
 	next := turn{h.ID, h.RestsUntil(due)}
 	waits := next.Due > m.Totals.Now
 	if waits && next != a.Turn {
-		m.change(a).Turn = next
-		m.schedule(ledger.Turns, a, next.Due)
+		m.giveTurn(a, next)
 	}
 	return waits
+}
+
+func (m *Machine) giveTurn(a open, t turn) {
+	m.change(a).Turn = t
+	m.schedule(ledger.Turns, a, t.Due)
 }
 
 // takeTurns runs at each tick.

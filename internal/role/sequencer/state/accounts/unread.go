@@ -151,6 +151,23 @@ func (m *Machine) overtakesUnread(a open, status model.Status) bool {
 	return status.Inactive && a.flows() && m.maySeekUnread(a) && a.unreadAt(a.Place.Home).Rev > a.Told.Head.Rev
 }
 
+// waitsForUnread takes a status from the host's stream. One that would cut off commits which have failed has them read once more,
+// since ingest then keeps it behind them while the directory may yet show their key.
+func (m *Machine) waitsForUnread(a open, status model.Status) bool {
+	if u := a.unreadAt(a.Place.Home); status.Inactive && a.flows() && a.mustFail(u) && u.Rev > a.Told.Head.Rev {
+		u.BadKey = sig.Key{}
+		m.setUnread(a, u)
+	}
+	return m.overtakesUnread(a, status) || a.Seen.Hint.Withheld() && m.maySeekUnread(a)
+}
+
+// seekSoon needs no check, which the host may not answer. It sets no host back in the middle of a batch.
+func (m *Machine) seekSoon(a open) {
+	if m.Reached(model.Version9) && !m.isRecalling(a) && !m.recall(a) && !a.awaitsTurn() {
+		m.giveTurn(a, turn{a.Place.Home, m.Totals.Now})
+	}
+}
+
 // seekUnread reports whether the commits will come again: from the shelf, or else since their host is set back, now or at its next turn.
 func (m *Machine) seekUnread(a open) bool {
 	h := m.hosts.ByID(a.Place.Home)

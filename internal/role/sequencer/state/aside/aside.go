@@ -148,6 +148,12 @@ func (m *Machine) Has(h *hosts.Row, did string) bool { return m.runOf(h, did).Fr
 // Recalling reports that the reader has yet to hear of that.
 func (m *Machine) Recalling(h *hosts.Row, did string) bool { return m.runOf(h, did).Recall != 0 }
 
+// Heard reports that the changes of a batch will end that.
+func (m *Machine) Heard(h *hosts.Row, did string, changes []model.AsideChange) bool {
+	recall := m.runOf(h, did).Recall
+	return slices.ContainsFunc(changes, func(c model.AsideChange) bool { return c.Host == h.ID && c.Recalled >= recall })
+}
+
 func (m *Machine) extend(h *hosts.Row, more model.SetAside, overtaken *batchID) {
 	run := m.runOf(h, more.DID)
 	run.Extend(more, h.Dropped)
