@@ -12,10 +12,19 @@
 
 **Cost.** An imported account, whose status has a rev that its host made up, is not recalled while `getLatestCommit` fails. It counts in `lacking`.
 
-## Seen and left
+## Deleted while paused
 
-No fix was tried for these. Each was shown on real processes.
+The same check showed two more ways, on real processes. Release 0.8 has neither.
 
-- **03, new since 0.8.** Under 0.8, `getRepo` fails and `getLatestCommit` names the later head. The host goes offline, and the relay is upgraded. The deleted record is served (3 of 3). `Queries.Ahead` takes any row with no question for tracked, also one whose debt is from 0.8.
-- **Only the stream is down, new since 0.8.** The relay recalls the kept rows after about 25 s without calling the host, which would have named the later head (4 of 4).
-- **04, in 0.8 too.** An export under a former key replaces records that were imported under the present one, since the imported rev is not compared (3 of 3). `TestAFormerKeyReplacesNothingThatWasImportedUnderThePresentOne` is expected to fail.
+| How it showed | Cause | Fix |
+|---|---|---|
+| Only the host's stream was down. After about 25 s the deleted record was served (4 of 4) | A recall for a host with no stream asked it nothing | It asks for the head first, as a recall after a failed export does. That includes a host that rests, and none that is banned or removed |
+| 0.8 had heard of the later head, the host went offline, and the relay was upgraded (03, 3 of 3) | 0.8 records no such answer, and an account with no question counted as tracked | The state keeps the seq of its step to version 9. A debt from before it is not tracked, so only the host can vouch for it |
+
+**What failed.** To let every debtor wait for its own calls. At a host whose calls hang, they queue for eight slots, and none of 60 accounts had its records after 90 s. One timeout now stands for all of a host's debtors for a minute, unless another call is answered.
+
+**Cost.** One or two calls for each account that returns at a host with no stream, and up to a timeout of 20 s if they hang. An account that was owed at the upgrade, at a host that is gone, stays in `lacking` as under 0.8.
+
+**Left,** as a limit: a host that answers nothing cannot show a write. That is the price of [serving kept rows without it](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md).
+
+**Tests.** `TestAHostWithNoStreamIsAskedBeforeKeptRowsComeBack`, `TestAPauseThatEndsAsTheStreamBreaksBringsNoDeletedRecordBack`, `TestAHostWhoseCallsHangDelaysKeptRowsOnlyOnce`, and in `test/upgrade` `TestNoKeptRowComesBackOnceTheHostHasNamedALaterHeadToTheEighthRelease`.

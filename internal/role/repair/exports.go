@@ -94,7 +94,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err == nil && debtor.Kept {
 		searched, err = r.salvage(ctx, debtor.DID, list)
 	}
-	if err != nil && debtor.Returned && debtor.Patched < model.SomeExported && h.standsStill(ctx, debtor) {
+	if err != nil && debtor.Returned && debtor.Patched < model.SomeExported && h.standsStill(ctx, debtor, h.headOrRev(ctx, debtor.DID)) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
 	if err != nil {
@@ -147,37 +147,6 @@ func (h *host) latest(ctx context.Context, did string) (rev tid.TID, commit cid.
 func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
 	_, named := h.latest(ctx, did)
 	return named == commit
-}
-
-// standsStill reports that the host names no later head than we have. If it does, that is recorded for when the host names none.
-func (h *host) standsStill(ctx context.Context, debtor *control.Debtor) bool {
-	rev, commit := h.latest(ctx, debtor.DID)
-	if rev == 0 {
-		rev = h.revOfStatus(ctx, debtor.DID)
-	}
-	account, err := h.account(ctx, debtor.DID)
-	switch ourRev, ours := account.Latest(); {
-	case err != nil:
-	case rev == 0:
-		return debtor.Tracked || account.Mark == 0
-	case rev == ourRev || !commit.IsZero() && (commit == ours || commit == debtor.Copied.Commit):
-		return true
-	case rev < ourRev:
-		return debtor.Tracked
-	default:
-		h.recordAhead(ctx, debtor, rev)
-	}
-	return false
-}
-
-// revOfStatus gives zero if the host's status has no rev.
-func (h *host) revOfStatus(ctx context.Context, did string) (rev tid.TID) {
-	_ = h.call(ctx, firstTry, func(ctx context.Context) error {
-		repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
-		rev = repo.Rev
-		return err
-	})
-	return rev
 }
 
 // recordAhead bars a recall of kept rows until the feed has reached a rev that the host has shown.

@@ -18,6 +18,9 @@ import (
 // mostHostPause is the longest pause after a host fails, unless it asks for more.
 const mostHostPause = 30 * time.Second
 
+// hangMemory is how long a timeout stands for the requests that are not made.
+const hangMemory = time.Minute
+
 // attempt says whether a request is for something that has failed before.
 type attempt bool
 
@@ -33,6 +36,7 @@ type gate struct {
 	openTime, retryTime time.Time
 	spareTime           time.Time // see allowance.go
 	unanswered          bool      // the last request
+	timedOut            time.Time // when that did, if it did
 }
 
 func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slots)} }
@@ -90,9 +94,20 @@ func (g *gate) isFailing() bool {
 	return g.unanswered || time.Now().Before(g.openTime)
 }
 
+func (g *gate) hangs() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return time.Since(g.timedOut) < hangMemory
+}
+
 func (g *gate) note(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
+		g.timedOut = time.Now()
+	} else if !errors.Is(err, context.Canceled) {
+		g.timedOut = time.Time{}
+	}
 	g.unanswered = isHostTrouble(err) || errors.Is(err, context.DeadlineExceeded)
 	if !isHostTrouble(err) {
 		g.failing = policy.Spell{}

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,6 +18,7 @@ type resting struct {
 	spell     policy.Spell // of probes
 	strangers int
 	ticket    agenda.Ticket
+	calls     *gate // nil until the host is borrowed
 }
 
 // Rest is Watch for a host that has no connection. State is kept, and must not be modified.
@@ -69,6 +71,20 @@ func (r *Repairer) wake(state model.Host) *host {
 	}
 	h.update(state)
 	return h
+}
+
+// borrow gives a host for some calls, and wakes none that rests. It gives nil for one that is not this node's.
+func (r *Repairer) borrow(id model.HostID) (h *host, done func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rest := r.resting[id]
+	if h = r.hosts[id]; h != nil || rest == nil {
+		return h, func() {}
+	}
+	h = newHost(r, *rest.state)
+	rest.calls = cmp.Or(rest.calls, h.calls)
+	h.calls = rest.calls
+	return h, h.end
 }
 
 // probeResting wakes each resting host for its probe, until ctx ends.

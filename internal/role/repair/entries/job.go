@@ -65,7 +65,7 @@ type job struct {
 	// cleared is how many redactions had been made when it was last found owed. The sender's lock guards it.
 	cleared uint64
 	stored  int64 // bytes of pieces
-	// offline is set if the host had no stream when it began. It then asks the host nothing.
+	// offline is set if the host had no stream when it began. It then asks for no export.
 	offline bool
 }
 

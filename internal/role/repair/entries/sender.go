@@ -89,6 +89,9 @@ var ErrUnchanged = errors.New("its head has not changed")
 // Fetch gets an account's verified records from its host, within the limits on that.
 type Fetch func(ctx context.Context, id model.HostID, debtor *control.Debtor, failedBefore bool) (*Records, error)
 
+// Ask is for a host that has no stream, and reports what ErrUnchanged does.
+type Ask func(ctx context.Context, id model.HostID, debtor *control.Debtor) (unchanged bool)
+
 // Recall gets those that the relay kept before the account became inactive or, given a root, those that make up that tree. It may give nil.
 type Recall func(ctx context.Context, did string, root cid.CID) (Rows, error)
 
@@ -110,6 +113,7 @@ type Sender struct {
 	Config
 	line     Line
 	fetch    Fetch
+	ask      Ask
 	copies   copies
 	pacer    pacer
 	sent     atomic.Bool  // a piece, since the last poll
@@ -163,8 +167,8 @@ func New(config Config) *Sender {
 }
 
 // Run works until ctx ends, and returns nil once all work has stopped.
-func (s *Sender) Run(ctx context.Context, line Line, fetch Fetch) error {
-	s.line, s.fetch = line, fetch
+func (s *Sender) Run(ctx context.Context, line Line, fetch Fetch, ask Ask) error {
+	s.line, s.fetch, s.ask = line, fetch, ask
 	for wait.Lull(ctx, pollInterval) {
 		s.poll(ctx)
 	}

@@ -36,6 +36,9 @@ func (m *Machine) upgrade(to model.ClusterVersion, jumps, gaps []model.Jump) {
 	if from < model.Version8 && to >= model.Version8 {
 		m.hosts.PresumeFloors()
 	}
+	if from < model.Version9 && to >= model.Version9 {
+		m.ledger.Totals.Version9Head = m.ledger.Totals.Head
+	}
 	m.members.ReviewRetention(0)
 	m.storeFormat()
 }

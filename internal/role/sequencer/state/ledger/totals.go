@@ -56,6 +56,7 @@ type Totals struct {
 	Rulings         model.RulingSet      `cbor:",omitzero"`  // zero before Version6
 	Grants          model.RulingSet      `cbor:",omitzero"`  // those of the Rulings that change one
 	Version7Head    model.Seq            `cbor:",omitempty"` // Head at the move to that version
+	Version9Head    model.Seq            `cbor:",omitempty"` // likewise
 	Setback         Setback              `cbor:",omitzero"`  // the last; zero before Version6
 	RulingsSought   Setback              `cbor:",omitzero"`  // the last whose lost rulings have been asked for
 	Answered        model.Seq            `cbor:",omitempty"` // the Seq of the last that has asked about other branches; 0 before Version8
