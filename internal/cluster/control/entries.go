@@ -45,6 +45,8 @@ type Debtor struct {
 	Tracked bool `cbor:",omitempty"`
 	// Copied is the head of the export that its records came from, if the feed has another head, or none.
 	Copied model.Head `cbor:",omitzero"`
+	// Exported is that head even if it is not owed, or its host has since listed a later one. It needs Version9.
+	Exported model.Head `cbor:",omitzero"`
 	// Kept says that the relay keeps records.
 	Kept bool `cbor:",omitempty"`
 	// Unproved says that they are hidden, since the tree may have changed unseen.

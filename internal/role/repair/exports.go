@@ -229,21 +229,28 @@ func (j *job) listExport(ctx context.Context, relayed model.Head) (_ *export.Lis
 }
 
 // signedFormerly reports whether an export is signed with a key that the account has had, as after a move with no write since.
-// Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the feed has no later head.
-// Once the feed has any, it counts only if the account left it behind at another host.
+// Such a key may have been stolen, so it counts only for a rev of its own time, that the present host names, while the relay has verified no later head.
+// Once it has verified any other, in the feed or in an export, the key counts only if the account left it behind at another host.
 func (j *job) signedFormerly(ctx context.Context, repo *export.Repo, relayed model.Head) bool {
 	head, _ := repo.Head()
 	if j.config.AuditLog == nil || !directory.IsPLC(j.did) || !j.names(ctx, j.did, head.Commit) || j.awaitSpareLookup(ctx, control.Spare{Own: true}) != nil {
 		return false
 	}
-	auditLog, _ := j.config.AuditLog(ctx, j.did) // without it, the export is tried again
-	newest := head.Rev
-	if !relayed.Root.IsZero() {
-		newest = max(newest, relayed.Rev)
+	debts, err := control.Call(ctx, j.config.Control, control.Debts, &control.DebtsRequest{DIDs: []string{j.did}})
+	if err != nil {
+		return false
 	}
+	var verified tid.TID
+	if exported := cmp.Or(debts.Debtors[0].Exported, debts.Debtors[0].Copied); exported.Commit != head.Commit {
+		verified = exported.Rev
+	}
+	if !relayed.Root.IsZero() {
+		verified = max(verified, relayed.Rev)
+	}
+	auditLog, _ := j.config.AuditLog(ctx, j.did) // without it, the export is tried again
 	for key, former := range auditLog.FormerKeys {
-		mayCount := j.name == auditLog.Present.Host && (relayed.Root.IsZero() || former.Host != j.name)
-		if mayCount && newest.Time().UnixMilli() <= former.Until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
+		mayCount := j.name == auditLog.Present.Host && (verified == 0 || former.Host != j.name)
+		if mayCount && max(head.Rev, verified).Time().UnixMilli() <= former.Until && repo.CheckCommit(j.did, key, j.config.Verifier, j.config.Control.Now()) == nil {
 			return true
 		}
 	}
