@@ -14,13 +14,27 @@
 
 **A bug of the fix.** Seed 933 of the accounts' simulation lost a commit to this rule. The end was dated by its event's time, and a commit by its rev, and that account's revs had fallen behind its host's clock. Staged, 100 of 100 such commits were lost after a reset. Now a claim carries the event's time if its rev is over a second older, and the later of the two counts. So a host that dates its events as it sends them can bring back dropped commits, as it could its other events.
 
-**Cost.** If a host resets its stream after a drop, and sets its clock back, its first new commits become a `#sync`. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
+**Cost.** If a host goes back to within the backlog, and sets its clock back too, its first new commits become a `#sync`. A host can still date its backlog anew, as it can send it again. A drop with `--through`, or one that a restore repeats, has no such time, and its backlog can still return.
 
 **Test.** `TestAHostThatGoesBackToWithinADroppedBacklogBringsNoneOfItBack` no longer expects the bug. `TestNewCommitsWithSlowRevsAreNotTakenForADroppedBacklog` has the slow revs. `TestABacklogWhoseEndWasGivenStaysDroppedWhenItsHostGoesBack` expects what is left after `--through`. The case of a restore is by reading.
 
+## Clock behind a drop
+
+**Found by** a model-run check, `y-accounts/02`. A host that reset its stream with its clock a minute or an hour back lost 10 of 10 new commits to a `#sync`, in 6 of 6 runs. Release 0.8 relays them.
+
+**Cause.** Any event up to the backlog's last seq and date counted as dropped, whatever stream it was in.
+
+**Fix.** Dropped events can only return in a stream that begins as the old one did.
+
+- The backlog has a first seq too. What lies before it was never dropped, and a stream that begins anew spends its first seqs there. Backlogs within 72 hours of each other are joined.
+- The row keeps the marks of the event before the backlog, and of the host's oldest one. A claim for another event at either seq ends the rule.
+
+**Not built.** A lowest date. It would help only if the clock fell back by more than the backlog lasted.
+
+**Left,** as a limit of P2: a stream that shows neither mark changed, and whose new events have the backlog's seqs and dates. The relay has not read the backlog, so it sees just what it would see of the dropped events. That includes the check's variant in which the new stream begins at seq 16 of 41. A refusal or a `#sync` at a mark shows nothing, and other accounts' events may be judged before the one at the mark.
+
+**Tests.** `TestAClockThatGoesBackMakesNoNewCommitADroppedOne` no longer expects the bug. It has ten times the events, and a takedown. `TestTwoDroppedBacklogsBothStayOutWhenTheirHostGoesBack` guards the first seq.
+
 ## Seen and left
 
-A model-run check, in `y-accounts`, showed both sides of telling dropped events by their dates, in `hosts/passed.go`. No fix was tried.
-
-- **Clock behind a drop**, new since 0.8. A host that resets its stream with its clock a minute or an hour back lost 10 of 10 new commits to a `#sync`, in 6 of 6 runs. `TestAClockThatGoesBackMakesNoNewCommitADroppedOne` is expected to fail.
-- The backlog returns, as in 0.8, if event times are a minute fast or an hour slow, or revs are two minutes fast.
+The same check had the backlog return, as in 0.8, if event times are a minute fast or an hour slow, or revs are two minutes fast. No fix was tried.

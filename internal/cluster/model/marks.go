@@ -1,9 +1,37 @@
 package model
 
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"driftwood.example/driftwood/internal/atproto/event"
+)
+
 // Mark is an event of a host's stream. The zero value is none.
 type Mark struct {
 	Seq    int64  `cbor:"1,keyasint,omitempty"`
 	Digest uint64 `cbor:"2,keyasint,omitempty"` // as in StreamPosition
+}
+
+// DigestOf is stored with the cursor, so its definition never changes. It leaves
+// out what a host may write differently in a replay, such as the time.
+func DigestOf(ev *event.Event) uint64 {
+	content := append(make([]byte, 0, 128), byte(ev.Kind))
+	content = binary.LittleEndian.AppendUint64(content, uint64(ev.Rev))
+	content = append(content, ev.Commit[:]...)
+	content = append(content, ev.DID...)
+	content = append(content, ev.Status...)
+	return max(1, xxhash.Sum64(content))
+}
+
+// IsBelied reports a claim for another event at the mark's seq. A refusal does not show its event, and ingest may have made a #sync of a commit.
+func (m Mark) IsBelied(c *Claim) bool {
+	if c.HostSeq != m.Seq || m.Digest == 0 {
+		return false
+	}
+	kind, shown := map[ClaimKind]event.Kind{ClaimCommit: event.Commit, ClaimIdentity: event.Identity, ClaimAccount: event.Account}[c.Kind]
+	return shown && m.Digest != DigestOf(&event.Event{Kind: kind, DID: c.DID, Rev: c.Head.Rev, Commit: c.Head.Commit, Status: c.Status.Reason})
 }
 
 // Mark is the event at the cursor.

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // The new host wrote a commit before the move and dropped it. Its getLatestCommit is right throughout.
@@ -41,33 +40,60 @@ func TestAStatusThatTrailsVouchesForNoStray(t *testing.T) {
 	}
 }
 
-// The host returns from a snapshot, with an empty stream and the clock of that time.
+// The host returns with an empty stream, and a clock that is behind.
 func TestAClockThatGoesBackMakesNoNewCommitADroppedOne(t *testing.T) {
+	drop := func(w *world, through string) {
+		w.mustDrop(through)
+		w.relay.Do(w.t, "hosts", "unban", w.host.Name)
+	}
 	for name, c := range map[string]struct {
-		drops bool
-		back  time.Duration
-	}{"both": {true, time.Hour}, "no drop": {false, time.Hour}, "a right clock": {true, 0}} {
+		before int // events that are read
+		ban    string
+		lift   func(w *world, through string)
+		back   time.Duration
+	}{
+		"both":                    {1, "ban", drop, time.Hour},
+		"by a minute":             {1, "ban", drop, time.Minute},
+		"after a longer past":     {5, "ban", drop, time.Hour},
+		"after a takedown":        {5, "takedown", func(w *world, _ string) { w.relay.Do(w.t, "hosts", "restore", w.host.Name) }, time.Hour},
+		"with no drop":            {1, "ban", func(w *world, _ string) { w.relay.Do(w.t, "hosts", "unban", w.host.Name) }, time.Hour},
+		"with a clock that keeps": {1, "ban", drop, 0},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "--plc-unlimited=false")
-			w.logged("first")
-			w.relay.Do(t, "hosts", "ban", w.host.Name)
-			w.host.awaitHangUp(t)
-			w.account("spam").post(40)
-			if c.drops {
-				w.mustDrop("41")
+			first := w.logged("first")
+			first.post(c.before - 1)
+			first.require(commits(c.before))
+			if c.ban == "takedown" {
+				w.relay.Do(t, "hosts", c.ban, w.host.Name, "--yes")
+			} else {
+				w.relay.Do(t, "hosts", c.ban, w.host.Name)
 			}
-			w.relay.Do(t, "hosts", "unban", w.host.Name)
+			w.host.awaitHangUp(t)
+			w.account("spam").post(400)
+			c.lift(w, fmt.Sprint(c.before+400))
 			w.known("next")
 			time.Sleep(10 * time.Second)
 			a := w.account("fresh")
 			a.Now = func() time.Time { return time.Now().Add(-c.back) }
 			w.host.change(func() { w.host.cut, w.host.log = w.host.dials, nil })
-			a.post(10)
-			if c.drops && c.back > 0 {
-				testkit.OpenBug(t, "clock behind a drop", a.misses(10, harness.Commit))
-				return
-			}
-			a.require(commits(10))
+			a.post(100)
+			a.require(commits(100))
 		})
 	}
+}
+
+func TestTwoDroppedBacklogsBothStayOutWhenTheirHostGoesBack(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "--plc-unlimited=false")
+	w.known("first")
+	for i, through := range []string{"21", "42"} {
+		w.banSpam(20)
+		w.mustDrop(through)
+		w.relay.Do(t, "hosts", "unban", w.host.Name)
+		w.known(fmt.Sprint("after", i))
+	}
+	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:35] })
+	w.known("later")
+	require.NoError(t, w.account("spam").misses(0, harness.Identity))
 }

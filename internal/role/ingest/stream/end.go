@@ -90,7 +90,7 @@ func (e *End) Frame(ev *event.Event) (more bool) {
 	case ev.Seq > 0:
 		e.live = e.asked == model.Live && ev.Seq > e.Seen.Cursor // a host may take no cursor for 0
 		if ev.Seq > e.Seen.Cursor {
-			e.Seen = model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}
+			e.Seen = model.StreamPosition{Cursor: ev.Seq, Digest: model.DigestOf(ev)}
 			e.Micros = max(ev.Time.UnixMicro(), 0)
 		}
 		e.reached, e.answered = max(e.reached, ev.Seq), e.answered || ev.Seq > e.asked

@@ -125,7 +125,7 @@ func TestOnlyANewCommitUnderAnOldSeqShowsRenumbering(t *testing.T) {
 		ev.Rev = tid.TID(ev.Time.UnixMicro() << 10)
 		return ev
 	}
-	tracker := NewTracker(&model.Host{Position: model.StreamPosition{Cursor: 10, Digest: digest(made(10, 30))}}, start)
+	tracker := NewTracker(&model.Host{Position: model.StreamPosition{Cursor: 10, Digest: model.DigestOf(made(10, 30))}}, start)
 	shows := func(ev *event.Event) bool {
 		scanning := *tracker
 		scanning.Dial()

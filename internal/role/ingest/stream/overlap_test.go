@@ -360,7 +360,7 @@ func TestAHostThatIsOnlySlowOrSilentKeepsItsCursor(t *testing.T) {
 
 func TestAnErasedOverlapLeadsNoFurtherBackThanADroppedBacklog(t *testing.T) {
 	floor := model.Floor{Recorded: true, End: MarkOf(old(5))}
-	at := model.StreamPosition{Epoch: 1, Cursor: 10, Digest: digest(old(10))}
+	at := model.StreamPosition{Epoch: 1, Cursor: 10, Digest: model.DigestOf(old(10))}
 	tracker := NewTracker(&model.Host{Position: at, Dropped: 1, Landmarks: model.Landmarks{Marks: model.Marks{Floor: floor}}}, start)
 	tracker.Dial()
 	require.Equal(t, Skip, tracker.Frame(old(8), start))

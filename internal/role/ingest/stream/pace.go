@@ -38,7 +38,7 @@ func (p *Pace) Event(ev *event.Event, news bool, waited time.Duration, now time.
 	p.Begun = p.Begun || ev.Seq > 0
 	p.Outdated = p.Outdated || ev.Kind == event.Info && ev.Name == "OutdatedCursor"
 	// A host that calls every cursor outdated has its last event taken again on each connection.
-	if at := (model.StreamPosition{Cursor: ev.Seq, Digest: digest(ev)}); news {
+	if at := (model.StreamPosition{Cursor: ev.Seq, Digest: model.DigestOf(ev)}); news {
 		news, p.last = at != p.last, at
 	}
 	made := madeAt(ev)

@@ -51,7 +51,7 @@ func TestTracker(t *testing.T) {
 			want Action
 		}
 	)
-	at10 := model.StreamPosition{Cursor: 10, Digest: digest(old(10))}
+	at10 := model.StreamPosition{Cursor: 10, Digest: model.DigestOf(old(10))}
 	imported := model.StreamPosition{Cursor: model.Live}
 	// As the fifth release stored them: the moment of the first connection, and whether a backlog was dropped.
 	dialled := model.StreamPosition{Epoch: 1, Cursor: model.Live, Digest: uint64(start.UnixMilli())}

@@ -8,28 +8,46 @@ import (
 )
 
 // A host that goes back to within a dropped backlog is read again from its oldest event, since any seq may be a new event's by then.
-// Only their dates tell the dropped ones. This needs Version9.
+// The relay has never read the dropped ones, so only their seqs and dates tell them, until the stream shows that it is another. This needs Version9.
 
-// passed is the end of a host's last dropped backlog. Micros is by the host's own clock, so a slow one costs no later event.
+// passed is a host's dropped backlog. Micros is by the host's own clock, so a slow one costs no later event.
 type passed struct {
 	Through, Micros int64
 	Until           time.Duration // log time, for a clock that has stopped
+	// After is the last event that was read before it, and Oldest the first that the host had at the drop. Either may be unknown.
+	After, Oldest model.Mark `cbor:",omitzero"`
 }
 
+// notePassed comes before the cursor skips. A backlog that follows another joins it.
 func (m *Machine) notePassed(h *Row, d *control.Drop) {
-	if d.Micros != 0 && m.Reached(model.Version9) {
-		h.Passed = &passed{d.Through, min(d.Micros, m.At.UnixMicro()), m.Totals.Now + model.ReplayWindow}
+	if d.Micros == 0 || !m.Reached(model.Version9) {
+		return
 	}
+	p := &passed{Through: d.Through, Micros: min(d.Micros, m.At.UnixMicro()), Until: m.Totals.Now + model.ReplayWindow, After: h.Position.Mark(), Oldest: d.Oldest}
+	if h.Position.Dropped() { // by a takedown
+		p.After = h.Claimed.Mark()
+	}
+	if earlier := h.Passed; earlier != nil && m.Totals.Now < earlier.Until && earlier.After.Seq < p.After.Seq {
+		p.After = earlier.After
+	}
+	if p.After.Seq <= 0 || p.After.Seq >= p.Through {
+		p.After = model.Mark{}
+	}
+	h.Passed = p
 }
 
-// WasPassed reports an event that was dropped, or relayed before that.
+// WasPassed takes each of a host's claims, and reports one for an event that was dropped.
 func (m *Machine) WasPassed(h *Row, c *model.Claim) bool {
 	p := h.Passed
-	if p == nil || c.HostSeq <= 0 || c.HostSeq > p.Through || m.Totals.Now >= p.Until {
+	if p == nil || m.Totals.Now >= p.Until {
+		return false
+	}
+	if p.After.IsBelied(c) || p.Oldest.IsBelied(c) {
+		h.Passed, m.dirty.settings[h] = nil, true
 		return false
 	}
 	micros := max(m.microsOf(c), c.Time) // the end is dated by its event's time, which a new commit's rev may lag
-	return micros != 0 && micros <= p.Micros
+	return p.After.Seq < c.HostSeq && c.HostSeq <= p.Through && micros != 0 && micros <= p.Micros
 }
 
 // microsOf is the date that an event bears, or 0.
