@@ -7,8 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
@@ -29,13 +30,50 @@ func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
 }
 
 func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
-	w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
-	a := w.account("new")
-	frames := []func(int64) []byte{a.write().Frame}
-	w.host.replace("getLatestCommit", answer(http.StatusOK, `{"cid":"`+a.Head.Commit.String()+`","rev":"`+a.Head.Rev.String()+`"}`))
-	for range 30 {
-		frames = append(frames, a.write().Frame)
+	for name, exports := range map[string]bool{"for good": true, "for 50 s, with no export": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
+			a := w.account("new")
+			frames := []func(int64) []byte{a.write().Frame}
+			w.host.replace("getLatestCommit", answer(http.StatusOK, `{"cid":"`+a.Head.Commit.String()+`","rev":"`+a.Head.Rev.String()+`"}`))
+			for range 300 {
+				frames = append(frames, a.write().Frame)
+			}
+			if !exports {
+				w.host.replace("getRepo", answer(http.StatusBadGateway, ""))
+				time.AfterFunc(50*time.Second, func() { w.host.replace("getLatestCommit", nil) })
+			}
+			w.host.stream(frames...)
+			require.NoError(t, a.misses(301, harness.Commit))
+		})
 	}
-	w.host.stream(frames...)
-	testkit.OpenBug(t, "trailing head", a.misses(31, harness.Commit))
+}
+
+func TestCallsThatDisagreeCostAMovedAccountNoCommit(t *testing.T) {
+	for _, off := range []string{"getLatestCommit", "getRepoStatus"} {
+		t.Run(off, func(t *testing.T) {
+			f := newFollowed(t, "--plc-unlimited=false")
+			f.relay.Do(t, "hosts", "add", f.other.Name)
+			a := f.settled("a")
+			had, old := len(f.feed.History().Of(a.DID, harness.Commit)), a.Head
+			f.move(a, f.other)
+			time.Sleep(4 * time.Second)
+			for range 3 {
+				var frames []func(int64) []byte
+				for range 3 {
+					commit := a.Post()
+					f.other.calls.Omit(t, commit.Frame(1), a.Export(0))
+					frames = append(frames, commit.Frame)
+				}
+				f.other.replace(off, answer(http.StatusOK, map[string]string{
+					"getLatestCommit": `{"cid":"` + old.Commit.String() + `","rev":"` + old.Rev.String() + `"}`,
+					"getRepoStatus":   `{"did":"` + a.DID + `","active":true,"rev":"` + (a.Head.Rev + 1<<20).String() + `"}`,
+				}[off]))
+				f.other.stream(frames...)
+				time.Sleep(5 * time.Second)
+			}
+			require.Len(t, f.feed.History().Of(a.DID, harness.Commit), had+9)
+			require.NoError(t, a.misses(0, harness.Sync))
+		})
+	}
 }
