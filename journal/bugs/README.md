@@ -20,7 +20,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | wide gap | size/04 of 0.8 | [note](bug-0.8-size-04-wide-gap.md) |
 | pause in an old backlog | chains/06 | [note](bug-chains-06-pause-in-a-backlog.md) |
 | records from 0.6 | a tree with no root | [note](bug-backfill-03-deleted-while-owed.md) |
-| unlisted redaction | y-shelf/02 | [note](bug-0.8-y-shelf-an-erasure-mixes-shelves.md#seen-and-left) |
 | counted twice | | [note](bug-0.8-x-records-03-a-write-spoils-a-recall.md#seen-and-left) |
 | broken entry | kept/06 of 0.8 | [note](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md) |
 | cursor between imports, own end after a restore | kept/03 of 0.8 | [note](bug-0.8-kept-03-a-cursor-between-imports.md) |

@@ -12,6 +12,6 @@
 
 **Cost.** In one of five simulated cases, set-aside commits that had been kept were let go: that is *crowded shelves*.
 
-## Seen and left
+## Unlisted redaction
 
-`cluster rulings` leaves out a redaction with no DIDs (`starting/questions.go`). No fix was tried.
+The same check (02) found that `cluster rulings` left out the redaction of a host with no accounts, which `accept-rulings` then applied. A question listed only each ruling's subjects, and this is the one ruling that decides something without any. It now lists `redact host` once for each such host, with or without accounts. The test is `TestAQuestionNamesTheRedactionOfAHost`.

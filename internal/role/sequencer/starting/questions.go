@@ -43,16 +43,23 @@ func (q question) decidesNothing() bool {
 func (q question) describe() control.Question {
 	name := model.BranchEnd{Branch: q.branch, Last: q.rulings[len(q.rulings)-1].Stamp}
 	described := control.Question{Name: name, Rejected: q.rejected, Counts: map[string]int{}}
-	for i := range q.rulings {
-		action := q.rulings[i].Action()
-		if isStandIn(q.rulings[i]) {
+	list := func(action, subject string) {
+		if described.Counts[action]++; described.Counts[action] <= shownSubjects {
+			described.Rulings = append(described.Rulings, control.RuledSubject{Action: action, Subject: subject})
+		}
+	}
+	redacted := map[string]bool{} // a large host takes several rulings
+	for _, r := range q.rulings {
+		if r.Kind == model.RuledRedaction && r.Host != "" && !redacted[r.Host] { // that erases its shelf, even with no account
+			redacted[r.Host] = true
+			list("redact host", r.Host)
+		}
+		action := r.Action()
+		if isStandIn(r) {
 			action = "runs that are missing from the bucket"
 		}
-		for _, subject := range q.rulings[i].Subjects {
-			described.Counts[action]++
-			if described.Counts[action] <= shownSubjects {
-				described.Rulings = append(described.Rulings, control.RuledSubject{Action: action, Subject: subject})
-			}
+		for _, subject := range r.Subjects {
+			list(action, subject)
 		}
 	}
 	return described
