@@ -7,7 +7,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | Name in the README | Id in the journal | Read |
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
-| crowded shelves | x-hosts/01 | [note](bug-0.8-x-hosts-01-a-shelf-displaces-commits.md) |
 | slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
 | restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |

@@ -10,6 +10,13 @@
 
 **Cost.** One more update of the host to its reader for each step. On a small disk a shelf is full sooner.
 
-**Left: crowded shelves.** Each shelf may take an eighth of the free room, and all together half. So five or more full ones still displace the oldest shelved frames, whoever's they are. A fix would drop the largest shelf first, by rows and not by extents. It was not tried, for lack of time.
+**Crowded shelves.** Each shelf may take an eighth of the free room, and all together half. So five or more full ones still displaced the oldest shelved frames, whoever's they were. Now the leader first moves the frames of the smallest shelves out of an extent that it is about to let go, as far as those shelves take a quarter of all. Their new extent is the newest, and so has the first claim among shelves. The quarter makes that end: as large shelves go, fewer count as small.
 
-**Tests.** `TestAStrangersShelfCostsNoOtherHostItsCommits` is the check's case. `TestManyShelvesDisplaceNoParkedCommit` has ten strangers, and shows what is left.
+| Weighed | Why not |
+|---|---|
+| An extent for each host | A file for each host that sets anything aside, every ten minutes |
+| A bound on each shelf that falls as all grow | Every reader would have to hear of every other's shelf, and the free room can shrink afterwards |
+
+It costs a pass over the hosts in each second in which extents exceed their room, and two over the parked rows if any shelf is small. A host still loses its frames if the stores have no room for the move, or if the strangers are so many that each has stored less than it.
+
+**Tests.** `TestAStrangersShelfCostsNoOtherHostItsCommits` is the check's case. `TestManyShelvesDisplaceNoOtherHostsCommits` has 10 and 100 strangers.

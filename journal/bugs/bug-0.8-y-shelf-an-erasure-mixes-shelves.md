@@ -10,7 +10,7 @@
 
 **Test.** `TestAnErasureLetsNoShelfDisplaceAParkedCommit`.
 
-**Cost.** In one of five simulated cases, set-aside commits that had been kept were let go: that is *crowded shelves*.
+**Cost.** In one of five simulated cases, set-aside commits that had been kept were let go. That was [crowded shelves](bug-0.8-x-hosts-01-a-shelf-displaces-commits.md), and the test now demands them too.
 
 ## Unlisted redaction
 

@@ -15,7 +15,6 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
@@ -28,18 +27,19 @@ func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
 	}
 }
 
-func TestManyShelvesDisplaceNoParkedCommit(t *testing.T) {
-	setAside, parked := floodShelves(t, true, 10)
-	assert.Equal(t, [2]int{4, 0}, parked)
-	var lost error
-	if setAside != [2]int{4, 0} {
-		lost = fmt.Errorf("the account whose commits were set aside has %d commits and %d #syncs", setAside[0], setAside[1])
+func TestManyShelvesDisplaceNoOtherHostsCommits(t *testing.T) {
+	for _, strangers := range []int{10, 100} {
+		t.Run(fmt.Sprint(strangers), func(t *testing.T) {
+			setAside, parked := floodShelves(t, true, strangers)
+			assert.Equal(t, [2]int{4, 0}, setAside)
+			assert.Equal(t, [2]int{4, 0}, parked)
+		})
 	}
-	testkit.OpenBug(t, "crowded shelves", lost)
 }
 
 func TestAnErasureLetsNoShelfDisplaceAParkedCommit(t *testing.T) {
-	_, parked := floodShelves(t, true, 4, 200)
+	setAside, parked := floodShelves(t, true, 4, 200)
+	assert.Equal(t, [2]int{4, 0}, setAside)
 	assert.Equal(t, [2]int{4, 0}, parked)
 }
 

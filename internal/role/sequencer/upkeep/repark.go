@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -63,7 +64,27 @@ func (l *Leader) reparkForRoom() (wanted []model.ExtentID) {
 		_, parked := l.State.Unsettled()
 		return stores.Excess(l.State.ShelvesLast(parked))
 	}
-	return stores.Excess(l.State.ShelvesLast(own))
+	return l.spareSmallShelves(stores.Excess(l.State.ShelvesLast(own)))
+}
+
+// spareSmallShelves moves their frames out of extents that are to be let go, so that the largest shelves pay for the room.
+// It returns the extents that need no further step.
+func (l *Leader) spareSmallShelves(excess []model.ExtentID) []model.ExtentID {
+	if len(excess) == 0 {
+		return nil
+	}
+	rising := slices.Sorted(slices.Values(excess))
+	spared, _ := l.State.ToSpare(rising, math.MaxInt) // without them, all are let go
+	if len(spared) == 0 {
+		return excess
+	} else if moved, _, _ := l.repark(rising, l.State.ToSpare); !moved {
+		return excess
+	}
+	waits := map[model.ExtentID]bool{}
+	for _, move := range spared {
+		waits[move.From.Location.Extent] = true
+	}
+	return slices.DeleteFunc(excess, func(id model.ExtentID) bool { return waits[id] })
 }
 
 // toReparkApart leaves frames that are set aside for a later step, so that they do not share the claim to room of parked commits.

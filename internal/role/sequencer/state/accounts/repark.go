@@ -70,6 +70,17 @@ func (q Queries) ToShelves(extents []model.ExtentID, limit int) ([]Repark, error
 	return q.toMove(extents, limit, (*parkedCommit).isShelved)
 }
 
+// ToSpare is ToShelves for the hosts with the smallest shelves, as far as those take a quarter of all.
+func (q Queries) ToSpare(extents []model.ExtentID, limit int) ([]Repark, error) {
+	q.m.Mu.RLock()
+	small := q.m.hosts.SmallShelves()
+	q.m.Mu.RUnlock()
+	if len(small) == 0 {
+		return nil, nil
+	}
+	return q.toMove(extents, limit, func(p *parkedCommit) bool { return p.isShelved() && small[p.Claim.Host] })
+}
+
 func (q Queries) toMove(extents []model.ExtentID, limit int, wanted func(*parkedCommit) bool) (moves []Repark, err error) {
 	if err := q.m.Flush(); err != nil {
 		return nil, err

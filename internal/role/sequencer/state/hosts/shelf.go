@@ -1,5 +1,12 @@
 package hosts
 
+import (
+	"cmp"
+	"slices"
+
+	"driftwood.example/driftwood/internal/cluster/model"
+)
+
 // A host's reader stores no more frames that are set aside once it hears that they have reached either bound.
 const shelfFrames, shelfKiB = 1 << 16, 256 << 10
 
@@ -22,4 +29,23 @@ func (m *Machine) CountShelved(h *Row, kib uint16, delta int64) {
 	if h.ShelfIsFull() != was || h.shelfBytes() != bytes {
 		m.changeHost(h)
 	}
+}
+
+// SmallShelves are the smallest, as far as they take a quarter of all.
+func (m *Machine) SmallShelves() map[model.HostID]bool {
+	var shelving []*Row
+	var total int64
+	for _, h := range m.hosts {
+		if h.Shelf.Frames > 0 {
+			shelving, total = append(shelving, h), total+h.Shelf.KiB
+		}
+	}
+	slices.SortFunc(shelving, func(a, b *Row) int { return cmp.Or(cmp.Compare(a.Shelf.KiB, b.Shelf.KiB), cmp.Compare(a.ID, b.ID)) })
+	small, left := map[model.HostID]bool{}, total/4
+	for _, h := range shelving {
+		if left -= h.Shelf.KiB; left >= 0 {
+			small[h.ID] = true
+		}
+	}
+	return small
 }
