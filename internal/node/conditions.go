@@ -136,6 +136,7 @@ func (n *Node) conditions() (c conditions) {
 	}
 	if n.edge != nil {
 		c.check(unfit, n.edge.Health())
+		c.check(unfit, n.edge.Cold())
 		c.say(caveat, n.edge.Warning())
 	}
 

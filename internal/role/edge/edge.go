@@ -114,7 +114,9 @@ type Edge struct {
 	confirmer  admit.Confirmer
 	children   atomic.Int64
 	catchingUp atomic.Bool
-	vitals     atomic.Pointer[control.Audience]
+	// It is ready once it is warm, or has found that it may not wait for that.
+	warm, ready atomic.Bool
+	vitals      atomic.Pointer[control.Audience]
 
 	mu      sync.Mutex
 	problem error
@@ -164,7 +166,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	})
 	share.Lend(config.Net, e.feed.AtHand)
 	askReach.Handle(config.Net, e.reach)
-	askFramed.Handle(config.Net, func(context.Context, *control.None) (*int, error) { return new(e.streams.Framed()), nil })
+	askPeer.Handle(config.Net, e.describe)
 	return e
 }
 
@@ -178,6 +180,7 @@ func (e *Edge) Run(ctx context.Context) error {
 	tasks.Go(func() { e.streams.ReportQuiet(ctx, e.config.Self) })
 	tasks.Go(func() { w.consult(ctx) })
 	tasks.Go(func() { e.standBy(ctx) })
+	tasks.Go(func() { e.warmUp(ctx) })
 	for {
 		w.check(time.Now())
 		select {

@@ -11,6 +11,7 @@ import (
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/role/edge/render"
+	"driftwood.example/driftwood/internal/role/edge/spare"
 	"driftwood.example/driftwood/test/atptest"
 )
 
@@ -20,7 +21,7 @@ func lingering(d time.Duration) func(*setup) { return func(s *setup) { s.linger 
 
 func startSpare(t *testing.T, adjust ...func(*setup)) *world {
 	w := startWorld(t, adjust...)
-	w.log.consumers.Store(standbyCrowd)
+	w.log.consumers.Store(spare.Crowd)
 	w.awaitFeed(t, true)
 	require.Eventually(t, func() bool { return w.log.orderReads.Load() > 1 }, deadline, poll) // it has waited at the head
 	return w
@@ -42,7 +43,7 @@ func TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed(t *testing.T) {
 	t.Parallel()
 	e := startLone(t, lingering(time.Hour)) // after a stall of that long, it would begin again at the head
 	e.log.join(model.Node{ID: 2, Addr: "elsewhere", Roles: model.Edge})
-	e.log.consumers.Store(standbyCrowd)
+	e.log.consumers.Store(spare.Crowd)
 	e.awaitFeed(t, true)
 	e.log.add(3, 5, 100)
 	require.Eventually(t, func() bool { return e.Newest() == 15 }, deadline, poll)
@@ -54,20 +55,20 @@ func TestAnEmptyEdgeHasWhatACrowdThatComesOverHasMissed(t *testing.T) {
 func TestAnEdgeThatHasServedStandsByOnlyWhileThereIsACrowd(t *testing.T) {
 	t.Parallel()
 	e := startOneOfTwo(t)
-	e.log.consumers.Store(standbyCrowd)
+	e.log.consumers.Store(spare.Crowd)
 	e.awaitFeed(t, true)
 	c := e.connect(t, "", 0)
 	e.log.add(3, 5, 100)
 	c.expectAll()
 	c.conn.Close()
-	e.log.consumers.Store(standbyCrowd - 1)
+	e.log.consumers.Store(spare.Crowd - 1)
 	e.awaitFeed(t, false)
 }
 
 func TestAnEmptyEdgeThatWasCutOffBeginsAgainAtTheHead(t *testing.T) {
 	t.Parallel()
 	e := startOneOfTwo(t)
-	e.log.consumers.Store(standbyCrowd)
+	e.log.consumers.Store(spare.Crowd)
 	e.awaitFeed(t, true)
 	e.stores.broken.Store(true)
 	e.log.add(3, 5, 100)
@@ -138,11 +139,11 @@ func TestASpareEdgeNarrowsItsFeedToItsFirstConsumer(t *testing.T) {
 	} {
 		edges := startTree(t, 3, deadline, lingering(balanceInterval))
 		child := &world{testEdge: edges[2]}
-		for range standbyCrowd {
+		for range spare.Crowd {
 			edges[0].connect(t, "", 0)
 		}
 		child.log.add(1, 5, 100)
-		child.log.consumers.Store(standbyCrowd)
+		child.log.consumers.Store(spare.Crowd)
 		child.awaitFeed(t, true)
 		require.Eventually(t, func() bool { s := child.feed.Check(time.Now()); return s.Last > 0 && s.Selection.IsAll() }, deadline, poll)
 		child.listen(t, path, "")
@@ -184,6 +185,6 @@ func TestAStopThatOvertakesTheStandbyLeavesNoFeedRunning(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	e.stop()
-	e.renderLive(ctx)
+	e.renderLive(ctx, spare.Records, new(spare.Limit))
 	require.False(t, e.feed.Check(time.Now()).Running)
 }

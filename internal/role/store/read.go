@@ -18,16 +18,29 @@ const bulkReads = 2
 const smallReads, smallBytes = 16, 64 << 10
 
 func (s *Store) serveLiveRead(_ context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
-	if wholes, length := s.recent.find(request); length > 0 && len(request.Parts) == 0 && s.accept(request.Store) == nil {
-		s.metrics.read.WithLabelValues("live").Add(float64(length))
+	if wholes := s.readRecent(request); len(wholes) > 0 {
 		return extent.Answer(request, wholes)
 	}
 	return s.read(request, disk.Cached, "live")
 }
 
+func (s *Store) readRecent(request *extent.ReadRequest) []*extent.Whole {
+	wholes, length := s.recent.find(request)
+	if len(request.Parts) > 0 || s.accept(request.Store) != nil {
+		return nil
+	}
+	s.metrics.read.WithLabelValues("live").Add(float64(length))
+	return wholes
+}
+
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
 	if request.Upkeep { // it queues apart, or dozens of replays would leave it almost nothing
 		return inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (*extent.ReadReply, error) { return s.read(request, disk.Uncached, "bulk") })
+	}
+	if !request.IsAll() { // a spare edge's feed. Other readers may count on Records
+		if wholes := s.readRecent(request); len(wholes) > 0 {
+			return extent.Answer(request, wholes)
+		}
 	}
 	turns := s.replayTurns
 	if len(request.Ranges) == 1 && request.Limit <= smallBytes {

@@ -3,19 +3,19 @@
 package zones
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/internal/api/wire"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/harness/load"
 	"driftwood.example/driftwood/test/kernel"
-	"driftwood.example/driftwood/test/testkit"
 )
 
 // runSpare has an unused edge beside a crowded one. Narrow sets the speed of its ways from the stores and edges.
@@ -57,39 +57,58 @@ func TestASpareEdgeThatWasPausedFetchesNoBacklog(t *testing.T) {
 	})
 }
 
-// The bug is open, since a spare takes the whole feed.
 func TestAnUnusedEdgeOnNarrowLinksIsNotDemoted(t *testing.T) {
-	var broken error
-	runSpare(t, func(s site, spare *harness.Node, narrow func(int)) {
-		narrow(50_000)
-		time.Sleep(8 * time.Second)
-		if s.logged(`is demoted" addr=`+spare.ClusterAddr) > 0 {
-			broken = errors.New("it has filled its links for nobody, and is demoted")
-		}
-	})
-	testkit.OpenBug(t, "unused edge", broken)
+	for _, speed := range []int{50_000, 20_000} {
+		t.Run(fmt.Sprint(speed), func(t *testing.T) {
+			runSpare(t, func(s site, spare *harness.Node, narrow func(int)) {
+				narrow(speed)
+				time.Sleep(20 * time.Second)
+				assert.Zero(t, s.logged(`is demoted" addr=`+spare.ClusterAddr), "it has filled its links for nobody")
+			})
+		})
+	}
 }
 
-// The bug is open: an edge is ready while it has yet to fetch what a consumer that moves to it has missed.
+// The consumer has missed the 3 s before the edge was ready.
 func TestAnEdgeThatHasJustStartedServesAConsumerThatMovesAsAWarmOneDoes(t *testing.T) {
 	const prompt = 700 * time.Millisecond // what a failover leaves of the 2 s
-	var broken error
+	const step, missedSteps = 100 * time.Millisecond, 30
 	runSpare(t, func(s site, spare *harness.Node, narrow func(int)) {
 		head := func() int64 { return s.await("a leader", func(wire.Cluster) bool { return true }).Head }
 		catchUp := func(meanwhile func()) time.Duration {
-			cursor := head()
-			time.Sleep(3 * time.Second)
-			meanwhile()
+			heads := []int64{head()}
+			pass := func() { time.Sleep(step); heads = append(heads, head()) }
+			for range missedSteps {
+				pass()
+			}
+			for meanwhile(); spare.Health(t.Context()) != nil; pass() {
+				require.Less(t, len(heads), missedSteps+120, "it is not ready after 12 s")
+			}
 			missed, began := head(), time.Now()
-			harness.Subscribe(t, spare.URL, cursor).Await(t, "the head", func(h harness.History) bool { return len(h) > 0 && h.Last().Seq >= missed })
+			harness.Subscribe(t, spare.URL, heads[len(heads)-1-missedSteps]).Await(t, "the head", func(h harness.History) bool { return len(h) > 0 && h.Last().Seq >= missed })
 			return time.Since(began)
 		}
 		time.Sleep(2 * time.Second)
 		narrow(300_000)
 		assert.Less(t, catchUp(func() {}), prompt)
-		if cold := catchUp(func() { spare.Kill(); spare.Start(t); harness.AwaitHealth(t, spare) }); cold > prompt {
-			broken = fmt.Errorf("it took %v", cold)
-		}
+		assert.Less(t, catchUp(func() { spare.Kill(); spare.Start(t) }), prompt)
 	})
-	testkit.OpenBug(t, "cold edge", broken)
+}
+
+func TestNoEdgeWaitsToBeWarmWhileMostAreCold(t *testing.T) {
+	runSpare(t, func(s site, spare *harness.Node, _ func(int)) {
+		time.Sleep(10 * time.Second)
+		spare.Kill()
+		spare.Start(t)
+		harness.Await(t, func() error { return spare.HealthIs(t.Context(), http.StatusServiceUnavailable, "gathering") })
+		s.Nodes[4].Kill()
+		s.Nodes[4].Start(t)
+		time.Sleep(2 * time.Second)
+		assert.Error(t, spare.Health(t.Context()), "one of its two peers is warm")
+		resume := s.Nodes[3].Pause()
+		defer resume()
+		time.Sleep(600 * time.Millisecond)
+		assert.NoError(t, spare.Health(t.Context()))
+		assert.NoError(t, s.Nodes[4].Health(t.Context()))
+	})
 }

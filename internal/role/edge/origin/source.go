@@ -33,7 +33,7 @@ var (
 )
 
 // Follow brings the whole feed, whatever the selection.
-func (o *Origin) Follow(ctx context.Context, after model.Seq, _ model.Selection, deliver func(*assemble.Update) error) error {
+func (o *Origin) Follow(ctx context.Context, after model.Seq, _ model.Selection, _ rpc.Lane, deliver func(*assemble.Update) error) error {
 	defer wait.Sleep(ctx, wordInterval) // the feed would call again at once
 	s, err := o.held()
 	if err != nil {
