@@ -125,3 +125,20 @@ func TestAnEdgeReadsOnlyTheProofsOfItsConsumersShards(t *testing.T) {
 	require.Less(t, read[0], read[1])
 	require.Less(t, read[1], read[2]/2)
 }
+
+func TestAnEdgeWithoutProofsThatCannotReadTheStoresFollowsAnother(t *testing.T) {
+	t.Parallel()
+	w, edges := startEdges(t, 3)
+	takers := []*taker{{records: true, shard: model.Shard{Of: 1}}, {shard: model.Shard{Index: 1, Of: 4}}}
+	for _, k := range takers {
+		k.join(t, w, edges[0])
+	}
+	require.Eventually(t, func() bool { return len(edges[0].feed.Check(time.Now()).Selection.Proved) > 0 }, deadline, poll)
+	edges[0].stores.broken.Store(true)
+	for range 3 {
+		w.everyoneCommits(t)
+		for _, k := range takers {
+			k.expectAll(t, w)
+		}
+	}
+}

@@ -2,6 +2,7 @@ package share
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -43,10 +44,13 @@ func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Fo
 	best.ID = self
 	zone := best.Zone
 	rank := func(edge model.NodeID) uint64 {
-		if edge == leader { // every event waits for its cores
+		switch {
+		case edge == leader: // every event waits for its cores
 			return 0
+		case view.Shares.Of(edge) < 1:
+			return 1 + draw(edge, form, last)>>32
 		}
-		return draw(edge, form, last)
+		return 1<<63 | draw(edge, form, last)
 	}
 	for _, n := range view.Nodes {
 		if n.Takes(model.Edge) && n.Zone == zone && !now.Before(r.absent[turn{n.ID, form}].until) && rank(n.ID) > rank(best.ID) {
@@ -54,6 +58,13 @@ func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Fo
 		}
 	}
 	return best
+}
+
+// isStrained reports whether an edge of a zone has more than it can carry. The others then carry more, so bytes are dear on all their links.
+func isStrained(view *model.View, zone model.Zone) bool {
+	return len(view.Shares) > 0 && slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
+		return n.Zone == zone && n.Roles.Has(model.Edge) && !n.Down && view.Shares.Of(n.ID) < 1
+	})
 }
 
 func draw(edge model.NodeID, form render.Form, last model.Seq) uint64 {

@@ -79,7 +79,7 @@ func TestJitterPassesNoMakerOverButAHangDoes(t *testing.T) {
 func TestTheFormsOfABlockComeInOneCall(t *testing.T) {
 	view := &model.View{Nodes: []model.Node{{ID: 1, Roles: model.Edge}, {ID: 2, Roles: model.Edge, Addr: rpc.LoneAddr}}}
 	b := Borrower{
-		Self: 1, Net: rpc.NewLone(), View: func() *model.View { return view }, Leader: func() model.NodeID { return 1 }, Demand: new(Demand),
+		Self: 1, Net: rpc.NewLone(), View: func() *model.View { return view }, CoreWaits: func() time.Duration { return 0 }, Leader: func() model.NodeID { return 1 }, Demand: new(Demand),
 		Patience: time.Minute, Asked: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "asked"}, []string{"outcome"}),
 	}
 	source := &block.Block{Last: 1, Events: []block.Event{{Seq: 1, End: worthACall}}, Data: make([]byte, worthACall)}
