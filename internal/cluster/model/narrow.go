@@ -5,11 +5,14 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/klauspost/compress/s2"
+
 	"driftwood.example/driftwood/internal/atproto/event"
 )
 
 // unproved is set in the offset of the seq if the commit's proof has been left out. No stored event has it.
-const unproved = 1 << 28
+// If it is compressed, it is an S2 block with the leanDictionary, and may have shrunk by up to maxLeanShrink.
+const unproved, maxLeanShrink = 1 << 28, 4
 
 // LacksProof reports whether the first event's proof has been left out. Skip must have taken it.
 func (p Payload) LacksProof() bool { return binary.LittleEndian.Uint32(p[4:])&unproved != 0 }
@@ -50,9 +53,9 @@ func (p Payload) NarrowBy(lean Payload, s Selection) (Payload, error) {
 
 // cutter is the memory that narrowing reuses.
 type cutter struct {
-	parts            event.Parts
-	narrow           Payload
-	expanded, packed []byte
+	parts                  event.Parts
+	narrow                 Payload
+	expanded, lean, packed []byte
 }
 
 var cutters = sync.Pool{New: func() any { return new(cutter) }}
@@ -63,12 +66,25 @@ func (c *cutter) appendLean(dst, whole Payload) Payload {
 	if err != nil || !c.parts.Load(ev.Before, ev.After) {
 		return append(dst, whole...)
 	}
-	start := len(dst)
-	dst = c.parts.AppendWithoutProof(append(append(dst, whole[:payloadHeader]...), ev.Before...))
-	binary.LittleEndian.PutUint32(dst[start:], uint32(len(dst)-start-payloadHeader))
-	binary.LittleEndian.PutUint32(dst[start+4:], uint32(len(ev.Before))|unproved)
-	if dst = dst.Compress(start, &c.packed); len(dst)-start >= len(whole) {
-		return append(dst[:start], whole...)
+	c.lean = c.parts.AppendWithoutProof(append(c.lean[:0], ev.Before...))
+	c.packed = leanDictionary.Encode(c.packed[:cap(c.packed)], c.lean)
+	frame, slot := c.packed, uint32(len(ev.Before))|unproved|compressed
+	if len(frame)*maxLeanShrink < len(c.lean) {
+		frame, slot = c.lean, slot&^compressed
 	}
-	return dst
+	if payloadHeader+len(frame) >= len(whole) {
+		return append(dst, whole...)
+	}
+	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(len(frame))), slot)
+	return append(binary.LittleEndian.AppendUint32(dst, ev.ShardKey), frame...)
 }
+
+// leanDictionary has what most commits have in common, which is a third of one without its proof. It is part of Version9.
+var leanDictionary = s2.MakeDict([]byte(""+
+	"\xa4dtextelangs\x81bene$typerapp.bsky.feed.postereply\xa2droot\xa2ccidx;bafyreifparent\xa2ccidx;bafyreieembedfimagesfrecordhmimeTypejimage/jpeg"+
+	"app.bsky.feed.repost/3\xa3e$typeuapp.bsky.graph.followgsubjectx did:plc:app.bsky.graph.follow/3factionfdeletedprev\xd8*X%\x00\x01q\x12 "+
+	"\xa2atg#commitbop\x01\xaccops\x81\xa3ccid\xd8*X%\x00\x01q\x12 dpathx app.bsky.feed.like/3factionfcreatecrevm3"+
+	"cseqdrepox did:plc:dtimex\x1820Zeblobs\x80esincem3fblocksY:\xa2eroots\x81\xd8*X%\x00\x01q\x12 gversion\x01"+
+	"\xa3e$typerapp.bsky.feed.likegsubject\xa2ccidx;bafyreicurixFat://did:plc:/app.bsky.feed.post/3icreatedAtx\x1820Z\xe0\x01\x01q\x12 "+
+	"\xa6cdidx did:plc:crevm3csigX@ddata\xd8*X%\x00\x01q\x12 dprev\xf6gversion\x03fcommit\xd8*X%\x00\x01q\x12 "+
+	"frebase\xf4ftooBig\xf4hprevData\xd8*X%\x00\x01q\x12 ........"), nil)

@@ -114,3 +114,15 @@ func BenchmarkNarrow(b *testing.B) {
 		})
 	}
 }
+
+func TestRealCommitsWithoutProofsTakeATenthOfTheirFrames(t *testing.T) {
+	var whole model.Payload
+	for _, frame := range atptest.SampleFrames(t) {
+		ev, err := event.Parse(frame)
+		require.NoError(t, err)
+		whole = whole.Append(ev, time.Unix(1e9, 0))
+	}
+	lean, err := whole.Narrow(model.Selection{}.Lean())
+	require.NoError(t, err)
+	require.Less(t, len(lean), len(whole)/10)
+}

@@ -2,7 +2,6 @@ package share
 
 import (
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
@@ -58,13 +57,6 @@ func (r *rota) maker(view *model.View, self, leader model.NodeID, form render.Fo
 		}
 	}
 	return best
-}
-
-// isStrained reports whether an edge of a zone has more than it can carry. The others then carry more, so bytes are dear on all their links.
-func isStrained(view *model.View, zone model.Zone) bool {
-	return len(view.Shares) > 0 && slices.ContainsFunc(view.Nodes, func(n model.Node) bool {
-		return n.Zone == zone && n.Roles.Has(model.Edge) && !n.Down && view.Shares.Of(n.ID) < 1
-	})
 }
 
 func draw(edge model.NodeID, form render.Form, last model.Seq) uint64 {

@@ -10,7 +10,7 @@ import (
 	"driftwood.example/driftwood/internal/role/edge/block"
 )
 
-func TestWhileAnEdgeOfTheZoneIsFullOnlyThoseThatLackCoresBorrowAndNoneFromIt(t *testing.T) {
+func TestWhileANodeIsFullOnlyEdgesThatLackCoresBorrowAndNoneFromIt(t *testing.T) {
 	view := &model.View{Nodes: []model.Node{{ID: 1, Roles: model.Edge}, {ID: 2, Roles: model.Edge}, {ID: 3, Roles: model.Edge}, {ID: 4, Roles: model.Edge, Zone: "other"}}}
 	now, waited := time.Now(), time.Duration(0)
 	b := Borrower{
@@ -27,7 +27,6 @@ func TestWhileAnEdgeOfTheZoneIsFullOnlyThoseThatLackCoresBorrowAndNoneFromIt(t *
 		}
 		return count
 	}
-	view.Shares = model.Shares{4: 0.5}
 	require.InDelta(t, 400, borrowed(0), 50)
 	view.Shares = model.Shares{3: 0.5}
 	require.Zero(t, borrowed(time.Millisecond))
