@@ -67,7 +67,7 @@ func (c *cutter) appendLean(dst, whole Payload) Payload {
 		return append(dst, whole...)
 	}
 	c.lean = c.parts.AppendWithoutProof(append(c.lean[:0], ev.Before...))
-	c.packed = leanDictionary.Encode(c.packed[:cap(c.packed)], c.lean)
+	c.packed = leanDictionary.Encode(c.packed[:cap(c.packed)], c.lean) //nolint:staticcheck // MinLZ, its successor, has no dictionaries
 	frame, slot := c.packed, uint32(len(ev.Before))|unproved|compressed
 	if len(frame)*maxLeanShrink < len(c.lean) {
 		frame, slot = c.lean, slot&^compressed
