@@ -27,9 +27,11 @@ A `Selection` has the shards that are covered, and those of them that have their
 | 04992419 | 65 s, and never recovers | Collapsed. With wide links 25.5, 5.8, 93.6 |
 | Selections alone | 33 s | 17.8, 3.3, 86.8 |
 | And spares without proofs, and races only when stuck | 2.9 s | 7.8, 5.0, 72.3 |
-| And [yielding](what-the-feed-leaves.md) and [shares](shares.md), which came meanwhile | 1.9 s | 8.4, 5.1, 71.9 |
+| And the yielding of upkeep and [shares](shares.md), which came meanwhile | 1.9 s | 8.4, 5.1, 71.9 |
 | And no borrowed forms in a zone with a full node | 1.5 s | 8.4, 2.0, 68.6 |
-@DICT@
+| And none borrowed in any zone, and the dictionary | 1.7 s | 7.0, 0, 65.2 |
+
+That is 10.9 KB for each survivor. Hosts, consumers and the two remote copies take 6.4 of them, upkeep 2.7, and edges 1.2. The worst 10 s are now those of the election.
 
 **Selections alone failed.** The two starved nodes were demoted and lost their consumers. They came back as [spares](what-a-spare-holds.md) with the whole feed, on the thinnest links. After the return, races were 11 KB a commit.
 
