@@ -38,6 +38,10 @@ The host withheld 13, 6 and 1 core-seconds from the old runs, and under 2 from e
 **Two runs of three miss 4 s.** The edge's core is full, at about 130 µs an event by the arithmetic above. A profile on a shared machine had 46% in TLS and the kernel's writes, 10% in receiving the feed, 7.5% in zstd and 3% in deflate.
 AES is a third of the writes, and Go's does not use the wide instructions. Sealing TLS records ourselves might save a seventh of the edge, and was not built, since TLS belongs to its library.
 
+## The bar on plain messages
+
+A consumer whose socket was slow for a quarter of a second used to get no plain messages for a minute, and one such consumer makes its edge deflate every event. Two profiles on a shared machine had 11 and 20% of an edge in deflate. The bar now begins at a second, and doubles. A link that is really too thin is tried five times more in its first minute. The gain was not timed: the generator was seconds late on that machine.
+
 # A narrow crowd in a surge
 
 `scenarios/crowds/surge.yaml` takes 10,000 narrow consumers on an edge of 4 cores from 500 to 24,000 commits/s.

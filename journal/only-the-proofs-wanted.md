@@ -57,7 +57,10 @@ A store cuts a recent record once, and splices each edge's proofs into that for 
 ## A consumer of the whole feed on every edge
 
 That edge saves nothing. With `--whole 9 --link 36`, which fills the links in the loss, the worst class had 37.5 s with 04992419, and 15.6 s with the third row above.
-Such a root still races after 100 ms, and its sibling sends what the root has on its own disk too.
+With the last row and `--link 30` it had 2.4 s, and the oldest event in no segment was 42 s old at the end.
+Such a root still races after 100 ms, and its sibling sends what the root has on its own disk too. That was left, since races took under 0.1 KB a commit in that run.
+
+On a lone node at 3,000 commits/s, with one consumer of frames and three of records, assembling took 1.07% of a profile before, and 1.08% after.
 
 ## What is left
 

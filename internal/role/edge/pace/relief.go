@@ -1,6 +1,10 @@
 package pace
 
-import "time"
+import (
+	"time"
+
+	"driftwood.example/driftwood/internal/system/backoff"
+)
 
 const (
 	// MostRelieved is where sending a form plain begins to cost more than deflating it once. It counts consumers of every event.
@@ -10,9 +14,11 @@ const (
 	reliefPeriod = 250 * time.Millisecond
 	// A shortage outlasts its last sign by shortageLasts, since the relief itself ends those signs.
 	shortageLasts = 5 * time.Second
-	// A link that has failed to carry plain messages is not tried again for reliefBarred.
-	reliefBarred = time.Minute
 )
+
+// A link that has failed to carry plain messages is tried again after a bar. The first is short, since a
+// client may only have stalled, and one that is barred makes its edge deflate every event.
+var bars = backoff.Doubling{First: time.Second, Most: time.Minute}
 
 // Shortage finds that an edge lacks cores: its writes to live consumers have had a line for nearly all of a period. The zero value is ready.
 type Shortage struct {
@@ -39,6 +45,7 @@ type Relief struct {
 	began  time.Time     // the period
 	waited time.Duration // in that
 	barred time.Time
+	bar    time.Duration // the last, less the time for which the link has carried them since
 }
 
 // Wrote takes a write's wait for the socket, and reports whether it is time for Decide.
@@ -51,9 +58,10 @@ func (r *Relief) Wrote(now time.Time, waited time.Duration) (due bool) {
 func (r *Relief) Decide(now time.Time, spares bool) {
 	switch elapsed := now.Sub(r.began); {
 	case r.on && 2*r.waited > elapsed:
-		r.on, r.barred = false, now.Add(reliefBarred)
+		r.bar = bars.Next(r.bar)
+		r.on, r.barred = false, now.Add(r.bar)
 	case r.on:
-		r.on = spares
+		r.on, r.bar = spares, max(r.bar-elapsed, 0)
 	default:
 		r.on = spares && 4*r.waited < elapsed && !now.Before(r.barred)
 	}

@@ -43,6 +43,16 @@ func TestReliefNeedsALinkWithRoom(t *testing.T) {
 	require.False(t, after(6*tick, false, 0))
 	require.True(t, after(6*tick, true, 0))
 	require.False(t, after(6*tick, true, 0.9), "its link cannot carry them")
-	require.False(t, after(reliefBarred-time.Second, true, 0))
-	require.True(t, after(2*time.Second, true, 0))
+	require.False(t, after(bars.First/2, true, 0))
+	require.True(t, after(bars.First, true, 0), "it may only have stalled")
+
+	plain := 0
+	for range 10 * time.Minute / tick {
+		if r.On() {
+			plain++
+		}
+		after(tick, true, map[bool]float64{true: 0.9}[r.On()])
+	}
+	require.Less(t, time.Duration(plain)*tick, 5*time.Second, "a link that is too thin is seldom tried")
+	require.True(t, after(bars.Most+time.Second, true, 0))
 }
