@@ -30,7 +30,6 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | slow requests | feeds/04 | [note](bug-feeds-04-one-client-keeps-out-long-filters.md) |
 | copied rev | H4 | [note](bug-H4-escapes-from-limits.md) |
 | many attacks at once | E1 | [note](bug-E1-inputs-that-swell.md) |
-| cold edge, unused edge | V42, V43 | [note](bug-V40-work-moves-where-there-is-no-room.md) |
 | slow second at the directory | outside/04 of 0.8 | [note](bug-0.8-outside-04-a-slow-second.md) |
 | many moves to a slow host | | [eighth-release-checks-of-accounts](../eighth-release-checks-of-accounts.md#seen-and-left) |
 | retries in a dead zone | V65 | [note](bug-C3-crowded-store.md) |
