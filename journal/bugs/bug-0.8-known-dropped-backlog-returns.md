@@ -31,9 +31,9 @@
 
 **Not built.** A lowest date. It would help only if the clock fell back by more than the backlog lasted.
 
-**Left,** as a limit of P2: a stream that shows neither mark changed, and whose new events have the backlog's seqs and dates. The relay has not read the backlog, so it sees just what it would see of the dropped events. That includes the check's variant in which the new stream begins at seq 16 of 41. A refusal or a `#sync` at a mark shows nothing, and other accounts' events may be judged before the one at the mark.
+**Left open:** a stream that shows neither mark changed, and whose new events have the backlog's seqs and dates. The relay has not read the backlog, so it sees just what it would see of the dropped events. That includes the check's variant in which the new stream begins at seq 16 of 41. A refusal or a `#sync` at a mark shows nothing, and other accounts' events may be judged before the one at the mark.
 
-**Tests.** `TestAClockThatGoesBackMakesNoNewCommitADroppedOne` no longer expects the bug. It has ten times the events, and a takedown. `TestTwoDroppedBacklogsBothStayOutWhenTheirHostGoesBack` guards the first seq.
+**Tests.** `TestAClockThatGoesBackMakesNoNewCommitADroppedOne` no longer expects the bug. It has ten times the events, and a takedown. `TestTwoDroppedBacklogsBothStayOutWhenTheirHostGoesBack` guards the first seq. `TestAHostThatGoesBackIntoItsBacklogWithItsClockLosesNoNewCommit` expects what is left.
 
 ## Seen and left
 

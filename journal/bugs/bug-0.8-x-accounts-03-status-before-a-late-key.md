@@ -23,6 +23,6 @@ Beyond 1,024 accounts only the state knows of such commits. A status there has t
 
 **Cost.** An inactive status is a minute late if the account's last commit does not verify, and no resync has passed that. It was up to 80 s for 220 of them among 11,000 such accounts. If it follows the commit at once beyond the 1,024, the commit's own 30 s come first. Other events cost one more comparison.
 
-**Left,** as a limit of P2: a key that comes later still, a status that only the host's calls show, and a commit from before the directory named the host, which needs a head.
+**Left open:** a key that comes later still, a status that only the host's calls show, and a commit from before the directory named the host, which needs a head. `TestACommitWhoseKeyComesMinutesAfterItsAccountsStatusGoesOut` expects the first.
 
 **Tests.** `TestAStatusWaitsForACommitWhoseKeyTheDirectoryShowsLate` has 10 and 1,100 other accounts, a recent move, a power cut, a host that answers nothing, and a return. It replaces the test that expected the bug, and demands the whole story. The move, the power cut and the return also held with `-key-crowd 11000`. `TestACommitThatNeverVerifiesDelaysAStatusByAMinuteAndNoOtherAccount` has the bound, and `triage/pauses_test.go` the rule.

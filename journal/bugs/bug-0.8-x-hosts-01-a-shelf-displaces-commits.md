@@ -19,4 +19,4 @@
 
 It costs a pass over the hosts in each second in which extents exceed their room, and two over the parked rows if any shelf is small. A host still loses its frames if the stores have no room for the move, or if the strangers are so many that each has stored less than it.
 
-**Tests.** `TestAStrangersShelfCostsNoOtherHostItsCommits` is the check's case. `TestManyShelvesDisplaceNoOtherHostsCommits` has 10 and 100 strangers.
+**Tests.** `TestAStrangersShelfCostsNoOtherHostItsCommits` is the check's case. `TestManyShelvesDisplaceNoOtherHostsCommits` has 10 and 100 strangers. `TestManySmallShelvesDisplaceNoLargerOne` expects what is left.

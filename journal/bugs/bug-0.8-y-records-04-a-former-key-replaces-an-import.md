@@ -12,6 +12,6 @@ The check had proposed the debtor's `Copied`. That is zero for an account that i
 
 **Cost.** One call to the leader for each export that fails with the present key, and two reads for each account whose debt is asked about. A quiet account that writes with no event, and then replaces its key at the same host, stays in `lacking` until its next commit.
 
-**Left,** as a limit of P2: a host that has a former key can forge the first export that the relay sees. Without kept records, or after an import by release 0.6, no export is remembered.
+**Left open:** a host that has the key which an account left at another can forge its records until it writes, which the test expects. Such an export looks like one from an account that wrote during its move. A host with any former key can forge the first export that the relay sees. Without kept records, or after an import by release 0.6, no export is remembered.
 
 **Test.** `TestAFormerKeyReplacesNothingThatWasImported` replaces the test that expected the bug. It adds a key that was left at another host, an import under the same former key, a later rev in the list, and a second import. Its account that arrives later held before too.

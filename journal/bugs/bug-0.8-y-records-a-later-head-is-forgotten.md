@@ -25,6 +25,6 @@ The same check showed two more ways, on real processes. Release 0.8 has neither.
 
 **Cost.** One or two calls for each account that returns at a host with no stream, and up to a timeout of 20 s if they hang. An account that was owed at the upgrade, at a host that is gone, stays in `lacking` as under 0.8.
 
-**Left,** as a limit: a host that answers nothing cannot show a write. That is the price of [serving kept rows without it](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md).
+**Left open:** a host that answers nothing cannot show a write. That is the price of [serving kept rows without it](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md). `TestARecordThatIsDeletedUnseenStaysAwayThoughItsHostIsGone` expects it.
 
 **Tests.** `TestAHostWithNoStreamIsAskedBeforeKeptRowsComeBack`, `TestAPauseThatEndsAsTheStreamBreaksBringsNoDeletedRecordBack`, `TestAHostWhoseCallsHangDelaysKeptRowsOnlyOnce`, and in `test/upgrade` `TestNoKeptRowComesBackOnceTheHostHasNamedALaterHeadToTheEighthRelease`.

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func (a *account) deleteWhilePaused() {
@@ -51,18 +53,23 @@ func TestAFormerKeyReplacesNothingThatWasImported(t *testing.T) {
 		return func() time.Time { return time.Now().AddDate(0, -months, 0) }
 	}
 	for name, c := range map[string]struct{ leftBehind, quiet, listsLater, widened, arrivesLater bool }{
-		"under the present key":                   {},
-		"though the key was left at another host": {leftBehind: true},
-		"under the same key":                      {quiet: true},
-		"though the host lists a later rev":       {listsLater: true},
-		"in a second import":                      {widened: true},
-		"by an entry":                             {arrivesLater: true},
+		"under the present key":                              {},
+		"though the key was left at another host":            {leftBehind: true},
+		"under the same key":                                 {quiet: true},
+		"though the host lists a later rev":                  {listsLater: true},
+		"in a second import":                                 {widened: true},
+		"under the same key, which was left at another host": {leftBehind: true, quiet: true},
+		"by an entry":                                        {arrivesLater: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			w := newAnyWorld(t)
+			kept := "--keep-records=all"
+			if c.widened {
+				kept = "--keep-records=" + notes
+			}
 			if w.old(1, notes); c.arrivesLater {
-				w.start(1, "--keep-records="+notes, "--sweep-interval=30s")
+				w.start(1, kept, "--sweep-interval=30s")
 				w.requireFirstAnswer(notes)
 			}
 			alice := w.old(300, notes)
@@ -79,7 +86,7 @@ func TestAFormerKeyReplacesNothingThatWasImported(t *testing.T) {
 				alice.unseen(remove(notes, 0))
 			}
 			if !c.arrivesLater {
-				w.start(1, "--keep-records="+notes, "--sweep-interval=30s")
+				w.start(1, kept, "--sweep-interval=30s")
 			}
 			w.awaitTruth(notes)
 
@@ -102,6 +109,10 @@ func TestAFormerKeyReplacesNothingThatWasImported(t *testing.T) {
 				alice.setStatus("")
 			}
 			time.Sleep(90 * time.Second)
+			if c.leftBehind && c.quiet {
+				testkit.OpenBug(t, "former key after an import", w.servesDeleted(alice, 666))
+				return
+			}
 			require.NoError(t, w.servesDeleted(alice, 666), "the forged record")
 			if !c.quiet {
 				require.NoError(t, w.servesDeleted(alice, 0))

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // loseStream leaves the host's calls as they are.
@@ -88,4 +90,15 @@ func TestAHostWhoseCallsHangDelaysKeptRowsOnlyOnce(t *testing.T) {
 	}
 	time.Sleep(90 * time.Second)
 	require.NoError(t, w.compare(w.nodes[0]))
+}
+
+func TestARecordThatIsDeletedUnseenStaysAwayThoughItsHostIsGone(t *testing.T) {
+	w := withDefaults(t)
+	down, alice := w.outage(), w.old(3, notes)
+	w.keepAll()
+	w.requireFirstAnswer()
+	down(true)
+	alice.takeDownAndRestore(func() { alice.unseen(remove(notes, 0)) })
+	time.Sleep(65 * time.Second)
+	testkit.OpenBug(t, "deleted while paused", w.servesDeleted(alice, 0))
 }

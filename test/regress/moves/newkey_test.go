@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 var keyCrowd = flag.Int("key-crowd", 1100, "accounts that write under keys which the directory does not show")
@@ -159,4 +160,17 @@ func TestACommitThatNeverVerifiesDelaysAStatusByAMinuteAndNoOtherAccount(t *test
 			require.Equal(t, slices.Delete(a.sent, 2, 3), a.story(), a.DID)
 		}
 	})
+}
+
+func TestACommitWhoseKeyComesMinutesAfterItsAccountsStatusGoesOut(t *testing.T) {
+	k := newLateKeys(t, 10, past{})
+	k.leave()
+	time.Sleep(2 * time.Minute)
+	k.showKeys()
+	time.Sleep(2 * time.Minute)
+	var lost error
+	if a := k.leavers[0]; !slices.Contains(a.story(), a.sent[2]) {
+		lost = fmt.Errorf("%s is not among %v", a.sent[2], a.story())
+	}
+	testkit.OpenBug(t, "status before a late key", lost)
 }

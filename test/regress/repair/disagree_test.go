@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 // The new host wrote a commit before the move and dropped it. Its getLatestCommit is right throughout.
@@ -96,4 +97,23 @@ func TestTwoDroppedBacklogsBothStayOutWhenTheirHostGoesBack(t *testing.T) {
 	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:35] })
 	w.known("later")
 	require.NoError(t, w.account("spam").misses(0, harness.Identity))
+}
+
+// The host returns from a snapshot that it took during the backlog, with the clock of that time.
+func TestAHostThatGoesBackIntoItsBacklogWithItsClockLosesNoNewCommit(t *testing.T) {
+	harness.NeedsSimulation(t)
+	w := newWorld(t, "--plc-unlimited=false")
+	w.logged("first")
+	w.banSpam(20)
+	snapshot := time.Now()
+	time.Sleep(time.Minute)
+	w.account("more spam").post(20)
+	w.mustDrop("41")
+	w.relay.Do(t, "hosts", "unban", w.host.Name)
+	w.known("next")
+	a, back := w.account("fresh"), time.Since(snapshot)
+	a.Now = func() time.Time { return time.Now().Add(-back) }
+	w.host.change(func() { w.host.cut, w.host.log = w.host.dials, w.host.log[:21] })
+	a.post(10)
+	testkit.OpenBug(t, "clock behind a drop", a.misses(10, harness.Commit))
 }

@@ -15,12 +15,13 @@ import (
 	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/fakebucket"
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
 	for name, bucket := range map[string]bool{"with a bucket": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
-			setAside, parked := floodShelves(t, bucket, 1)
+			setAside, parked := floodShelves(t, bucket, 1, 0)
 			assert.Equal(t, [2]int{4, 0}, setAside)
 			assert.Equal(t, [2]int{4, 0}, parked)
 		})
@@ -30,22 +31,30 @@ func TestAStrangersShelfCostsNoOtherHostItsCommits(t *testing.T) {
 func TestManyShelvesDisplaceNoOtherHostsCommits(t *testing.T) {
 	for _, strangers := range []int{10, 100} {
 		t.Run(fmt.Sprint(strangers), func(t *testing.T) {
-			setAside, parked := floodShelves(t, true, strangers)
+			setAside, parked := floodShelves(t, true, strangers, 0)
 			assert.Equal(t, [2]int{4, 0}, setAside)
 			assert.Equal(t, [2]int{4, 0}, parked)
 		})
 	}
 }
 
+func TestManySmallShelvesDisplaceNoLargerOne(t *testing.T) {
+	var lost error
+	if setAside, _ := floodShelves(t, true, 100, 15); setAside != [2]int{4, 0} {
+		lost = fmt.Errorf("the account whose commits were set aside has %d commits and %d #syncs", setAside[0], setAside[1])
+	}
+	testkit.OpenBug(t, "crowded shelves", lost)
+}
+
 func TestAnErasureLetsNoShelfDisplaceAParkedCommit(t *testing.T) {
-	setAside, parked := floodShelves(t, true, 4, 200)
+	setAside, parked := floodShelves(t, true, 4, 0, 200)
 	assert.Equal(t, [2]int{4, 0}, setAside)
 	assert.Equal(t, [2]int{4, 0}, parked)
 }
 
 // floodShelves has strangers send 10 MB a minute in all for an account that is not theirs. It counts the commits and #syncs
-// of two accounts at a host that no longer replays them: one's were set aside, and the other's parked.
-func floodShelves(t *testing.T, bucket bool, strangers int, redactAt ...int) (setAside, parked [2]int) {
+// of two accounts at a host that no longer replays them: one's were set aside, and the other's parked. That host first sends so many such frames itself.
+func floodShelves(t *testing.T, bucket bool, strangers, ownFrames int, redactAt ...int) (setAside, parked [2]int) {
 	harness.NeedsSimulation(t)
 	t.Parallel()
 	w := &world{t: t, directory: harness.NewDirectory(t), host: newHost(t)}
@@ -74,13 +83,19 @@ func floodShelves(t *testing.T, bucket bool, strangers int, redactAt ...int) (se
 
 	foreign, noise := atptest.NewAccount("foreign"), make([]byte, 37_500)
 	w.directory.Publish(foreign.DID, foreign.Document("http://localhost:1"))
+	flood := func(sender *host) {
+		_, _ = rand.Read(noise) // it never fails
+		sender.stream(foreign.Commit(atptest.Write{Path: "a.b.c/d", Record: atptest.Record(base64.StdEncoding.EncodeToString(noise))}).Frame)
+	}
+	for range ownFrames {
+		flood(w.host)
+	}
 	for second := range 360 {
 		if slices.Contains(redactAt, second) {
 			w.relay.Do(t, "accounts", "redact", atptest.NewAccount("nobody").DID, "--yes", "--no-wait")
 		}
 		for i := range 3 {
-			_, _ = rand.Read(noise) // it never fails
-			senders[(3*second+i)%strangers].stream(foreign.Commit(atptest.Write{Path: "a.b.c/d", Record: atptest.Record(base64.StdEncoding.EncodeToString(noise))}).Frame)
+			flood(senders[(3*second+i)%strangers])
 		}
 		time.Sleep(time.Second)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"driftwood.example/driftwood/test/harness"
+	"driftwood.example/driftwood/test/testkit"
 )
 
 func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
@@ -30,7 +31,9 @@ func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
 }
 
 func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
-	for name, exports := range map[string]bool{"for good": true, "for 50 s, with no export": false} {
+	for name, c := range map[string]struct{ exports, heals bool }{
+		"for good": {exports: true}, "for 50 s, with no export": {heals: true}, "for good, with no export": {},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
 			a := w.account("new")
@@ -39,12 +42,20 @@ func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
 			for range 300 {
 				frames = append(frames, a.write().Frame)
 			}
-			if !exports {
+			if !c.exports {
 				w.host.replace("getRepo", answer(http.StatusBadGateway, ""))
+			}
+			if c.heals {
 				time.AfterFunc(50*time.Second, func() { w.host.replace("getLatestCommit", nil) })
 			}
 			w.host.stream(frames...)
-			require.NoError(t, a.misses(301, harness.Commit))
+			if lost := a.misses(301, harness.Commit); c.exports || c.heals {
+				require.NoError(t, lost)
+			} else {
+				w.host.replace("getLatestCommit", nil)
+				w.host.replace("getRepo", nil)
+				testkit.OpenBug(t, "trailing head", a.misses(301, harness.Commit))
+			}
 		})
 	}
 }
