@@ -11,9 +11,9 @@ A trace of the heartbeats showed what a full link looks like. The *quickest* of 
 `sequencer/shares` has one small state machine for each node: whole, falling, spent, holding, rising.
 
 - A *strain* is a queue of over 15 ms on the node's quickest link, or a lateness that less work could mend.
-- After 0.5 s of strain its share falls by a quarter, or by half if the wait is over 250 ms. The next step is 1.5 s later, and the least share is a quarter.
+- After 0.5 s of strain its share falls by a quarter, or by half if the wait is over 250 ms. The next step is 1 s later, and the least share is a quarter.
 - It falls only while a third of the nodes are calm, and one of those is not much weaker.
 - Hosts, the writers' extents, reads and consumers follow the shares. Segments still go by room.
-- Where the others have under 60% of the cluster's power, a node is demoted for slowness only once it is spent, or its wait is sudden or over a second.
+- Where the others have under 60% of the cluster's power, a node is demoted for slowness only once it is spent, or its wait is over a second.
 
 Shares are in the leader's reply to a heartbeat, and not in the state. So they need no version, and a node of 04992419 ignores them: it gets fewer hosts and writers all the same, and sheds consumers by its `EdgeShare`. Every voter keeps them, so an election does not lose them.

@@ -30,6 +30,8 @@ type Shedder struct {
 	elected         time.Time
 	gathering       time.Duration
 	lateUntil       time.Time // for a slow burst
+	part            float64   // the node's share of all work
+	lowered         time.Time
 }
 
 // NoteGathering takes how long events are gathered for each burst, or 0 if they come evenly.
@@ -41,6 +43,15 @@ func (s *Shedder) NoteTerm(now time.Time, term uint64) {
 		s.elected = now
 	}
 	s.term = max(s.term, term)
+}
+
+// NotePart takes the node's share of all work. When that falls, the leader has seen a lasting queue, and others that have room.
+// So for a while the edge waits for no more proof.
+func (s *Shedder) NotePart(now time.Time, part float64) {
+	if part < s.part {
+		s.lowered = now
+	}
+	s.part = part
 }
 
 // Observe takes how late the edge is, the weight of its consumers, and its share of the cluster's, or 0 if that is unknown.
@@ -60,7 +71,7 @@ func (s *Shedder) Observe(now time.Time, late time.Duration, weight, share int) 
 		s.began = now
 	}
 	s.lastLate = now
-	if s.harm < moveCost || now.Sub(s.elected) < shedRespite {
+	if now.Sub(s.lowered) > shedSpan && (s.harm < moveCost || now.Sub(s.elected) < shedRespite) {
 		return Quota{}
 	}
 	surplus := weight - share

@@ -144,9 +144,7 @@ func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stoppe
 	if followsLoad(cause) {
 		r.strain[id] = max(r.strain[id], wait)
 	}
-	// A queue grows by degrees, so its node's share is falling by the time that it is severe. A fault is severe at once.
-	sudden := wait >= severe && !r.ratings[id].Falling && !isSymptom(cause)
-	urgent := !followsLoad(cause) || cause == starved || sudden || wait >= crowdsPatience && cause != slowServe
+	urgent := !followsLoad(cause) || cause == starved || wait >= crowdsPatience && cause != slowServe
 	if r.crowded[id] && !stopped && wait <= crowdsPatience && hampered(cause).Has(model.Edge) {
 		if len(r.crowded) > third(len(r.progress)) {
 			return // the others have no room for its work
@@ -158,6 +156,13 @@ func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stoppe
 		late.cause = cause
 	}
 	r.late[id] = lateness{late.cause, max(late.wait, wait), late.roles | hampered(cause), late.stopped || stopped, late.urgent || urgent}
+}
+
+func (r reports) urge(id model.NodeID, urgent bool) {
+	if late, blamed := r.late[id]; blamed && urgent {
+		late.urgent = true
+		r.late[id] = late
+	}
 }
 
 // isLate asks more of a demoted node, which has no work, or a fault that shows only under load would pass.

@@ -139,10 +139,11 @@ func (r reports) compareLinks(view *model.View, floor time.Duration) (allStrande
 		if worst == nil {
 			break
 		}
-		delay := late.charge(worst)
+		delay, broken := late.charge(worst), r.allSevere(worst, all)
 		for _, id := range worst {
 			if len(late[id]) > 0 {
 				blame(id, slowLinks, delay, slices.Collect(maps.Keys(late[id]))...)
+				r.urge(id, broken)
 			}
 			delete(late, id)
 		}
@@ -168,6 +169,18 @@ func (r reports) compareLinks(view *model.View, floor time.Duration) (allStrande
 		}
 	}
 	return false
+}
+
+// allSevere reports whether even the quickest link from some nodes to the others spoils the feed. On a full link, only a probe that was lost takes so long.
+func (r reports) allSevere(nodes []model.NodeID, all links) bool {
+	for _, id := range nodes {
+		for peer, delay := range all[id] {
+			if !slices.Contains(nodes, peer) && r.own(r.own(delay, id), peer) < severe {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // findQueues finds the nodes whose own link is full. That delays even the quickest of their probes, long before any is late.

@@ -92,3 +92,38 @@ func TestCoresThatAreBusyInTurnMoveNothing(t *testing.T) {
 		require.Empty(t, c.judge.Shares())
 	}
 }
+
+func TestLostProbesOnAFullLinkDemoteNoSurvivor(t *testing.T) {
+	c := newCourt(9, 1)
+	c.run(20 * time.Second)
+	c.fill(1, 1, 1, 1, 1, 1, 1, 0, 0, 0)
+	c.run(5 * time.Second)
+	c.link = func(from, to model.NodeID) time.Duration {
+		if from != 2 || c.judge.Shares().Of(2) < 0.5 {
+			return 0
+		}
+		return 80*ms + 300*ms*time.Duration(to%2)
+	}
+	c.run(10 * time.Second)
+	require.Zero(t, c.demotions)
+}
+
+func TestASlowZoneLeavesNoSmallSharesBehindThatWouldShieldTheNext(t *testing.T) {
+	c := newCourt(9, 1)
+	c.view = zoned("abcabcabc", 5)
+	c.run(20 * time.Second)
+	for _, zone := range []model.NodeID{0, 2} {
+		c.link = func(from, to model.NodeID) time.Duration {
+			if from%3 == zone && to%3 != zone {
+				return 150 * ms
+			}
+			return 0
+		}
+		first := 1 + (zone+2)%3
+		c.until(t, 1500*ms, first, first+3, first+6)
+		c.run(10 * time.Second)
+		c.heal()
+		c.until(t, 10*time.Second)
+		c.run(2 * time.Second)
+	}
+}

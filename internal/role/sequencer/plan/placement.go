@@ -210,8 +210,7 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 		}
 		slices.SortFunc(from.hosts, worthiestFirst)
 		for _, h := range from.hosts {
-			// A move that swapped the two readers' ranks could be undone by the next.
-			if to != nil && size(h) > 0 && p.suits(h, to.id) && to.weighed(has(to)+size(h)) <= from.borne(has(from)-size(h)) {
+			if to != nil && size(h) > 0 && p.suits(h, to.id) && evens(from, to, has, size(h)) {
 				from.cost, from.count = from.cost-h.Cost, from.count-1
 				if from.share < to.share {
 					budget -= h.Cost / reliefSpeed
@@ -223,4 +222,11 @@ func (p *placement) level(has func(*reader) int64, size func(HostLoad) int64, fa
 			}
 		}
 	}
+}
+
+// evens reports whether a move brings two readers closer. One that swapped their ranks could be undone by the next. But a reader with
+// a smaller share must be rid of large hosts too, if the taker gets less than it had, and the host is no flood that would overload that as well.
+func evens(from, to *reader, has func(*reader) int64, size int64) bool {
+	after := to.weighed(has(to) + size)
+	return after <= from.borne(has(from)-size) || from.share < to.share && size <= has(to) && after < from.borne(has(from))
 }

@@ -44,3 +44,18 @@ func TestWritersAndConsumersFollowTheShares(t *testing.T) {
 	})
 	require.Equal(t, []int{60, 120}, []int{edges[1], edges[2]})
 }
+
+func TestAReaderWithASmallerShareIsRidOfLargeHostsButNotOfAFlood(t *testing.T) {
+	for large, moves := range map[int64]bool{520: true, 50_000: false} {
+		y := newYard(3, 22)
+		for i := range y.hosts {
+			y.hosts[i].Node, y.hosts[i].Cost = model.NodeID(2+i%2), 100*model.EventCost
+		}
+		y.hosts[0].Node, y.hosts[0].Cost = 1, large*model.EventCost
+		y.hosts[1].Node, y.hosts[1].Cost = 1, 500*model.EventCost
+		y.Shares = model.Shares{1: 0.6}
+		y.run(time.Minute)
+		require.Equal(t, moves, y.hosts[0].Node != 1, large)
+		require.Zero(t, y.run(time.Minute))
+	}
+}

@@ -7,6 +7,7 @@
 package shares
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -21,8 +22,10 @@ const (
 	Severe = 250 * time.Millisecond
 	// A strain must last for lasting, so that a burst moves nothing. It wears off at half the speed.
 	lasting = 500 * time.Millisecond
+	// One below fullStrain counts in proportion, since copies keep a short queue on any link that they use.
+	fullStrain = 50 * time.Millisecond
 	// A step takes this part of a share, and the next waits until the work has moved.
-	step, stepTime = 0.25, 1500 * time.Millisecond
+	step, stepTime = 0.25, time.Second
 	// A share grows by rise in each riseTime, which is slower than a queue shows.
 	rise, riseTime = 0.125, 3 * time.Second
 	// forgiveAfter is how long a share must be whole for its relapses to be forgotten.
@@ -42,7 +45,7 @@ type Node struct {
 	Ready float64
 	// Strain is a wait that less work could mend.
 	Strain time.Duration
-	// New says that its past tells nothing: it has been restarted, or its trouble was no matter of work.
+	// New says that its past tells nothing, since it has been restarted, or its trouble was no matter of work.
 	New bool
 }
 
@@ -98,7 +101,7 @@ func charge(strain, elapsed time.Duration) time.Duration {
 	if strain == 0 {
 		return -elapsed / 2
 	}
-	return elapsed
+	return time.Duration(float64(elapsed) * min(strain.Seconds()/fullStrain.Seconds(), 1))
 }
 
 // advance takes whether the node has more than it can carry, while others could take some.
@@ -157,31 +160,29 @@ func (d *Division) find(id model.NodeID) *state {
 	return nil
 }
 
-// peers are the members that could do some of a node's work, and the node itself.
+// peers are the members that could do some of a node's work.
 func (d *Division) peers(of *state) []*state {
-	return slices.DeleteFunc(slices.Clone(d.nodes), func(s *state) bool { return !s.Roles.Has(of.Roles) })
+	return slices.DeleteFunc(slices.Clone(d.nodes), func(s *state) bool { return s == of || !s.Roles.Has(of.Roles) })
 }
 
 // hasTakers reports whether a third of the peers that work are calm, and one of those is no weaker than a step would leave the node.
 func (d *Division) hasTakers(giver *state) bool {
-	peers := d.peers(giver)
-	return 3*model.Count(peers, (*state).calm) >= model.Count(peers, func(s *state) bool { return s.Ready > 0 }) &&
-		slices.ContainsFunc(peers, func(s *state) bool { return s.calm() && s.share > giver.share*(1-step) })
+	return d.calmThirds(giver) >= 1 && slices.ContainsFunc(d.peers(giver), func(s *state) bool { return s.calm() && s.share > giver.share*(1-step) })
+}
+
+// calmThirds is how many thirds of the peers that work are calm.
+func (d *Division) calmThirds(of *state) int {
+	peers := d.peers(of)
+	return 3 * model.Count(peers, (*state).calm) / max(model.Count(peers, func(s *state) bool { return s.Ready > 0 }), 1)
 }
 
 // Shares returns them as of the last step.
 func (d *Division) Shares() model.Shares { return d.shares }
 
-// Falling reports that a node's work is on its way to others.
-func (d *Division) Falling(id model.NodeID) bool {
-	s := d.find(id)
-	return s != nil && s.phase == falling
-}
-
-// Spent reports that a node is strained though it has had the least share for long enough, while others are calm.
+// Spent reports that a node is strained though it has had the least share for long enough, while most others are calm.
 func (d *Division) Spent(id model.NodeID) bool {
 	s := d.find(id)
-	return s != nil && s.phase == spent && d.hasTakers(s)
+	return s != nil && s.phase == spent && d.calmThirds(s) >= 2
 }
 
 // CanSpare reports whether a node's peers could carry all its work, by what they have shown.
@@ -191,10 +192,14 @@ func (d *Division) CanSpare(id model.NodeID) bool {
 		return false
 	}
 	peers, others := d.peers(s), 0.0
+	// Nodes that have just returned are busy catching up. That matters only where some node has proved weak.
+	tight := slices.ContainsFunc(peers, func(s *state) bool { return s.Ready > 0 && (s.phase == holding || s.phase == rising) })
 	for _, peer := range peers {
-		if peer != s {
+		if tight {
 			others += peer.share * peer.Ready
+		} else {
+			others += peer.share * math.Ceil(peer.Ready)
 		}
 	}
-	return others >= roomy*float64(len(peers))
+	return others >= roomy*float64(len(peers)+1)
 }
