@@ -1,7 +1,8 @@
 // Package shares decides what part of an equal load each node carries: of the hosts, the stores' writes and reads, and the consumers.
 //
-// A node that keeps a queue, which its peers do not, hands work to them step by step until the queue is gone. Later it
-// tries more, ever more seldom. Work goes only to nodes that are calm and no weaker, so load on all of them moves nothing.
+// A node that keeps a queue, which its peers do not, hands work to them step by step until the queue is gone. It takes
+// more again while it does much less than it did then, and beyond that it tries ever more seldom.
+// Work goes only to nodes that are calm and no weaker, so load on all of them moves nothing.
 //
 // It does no I/O and reads no clock.
 package shares
@@ -28,6 +29,8 @@ const (
 	step, stepTime = 0.25, time.Second
 	// A share grows by rise in each riseTime, which is slower than a queue shows.
 	rise, riseTime = 0.125, 3 * time.Second
+	// Work is averaged over workMemory. Under slack of what a node did when it was full, it needs no try to show that it has room.
+	workMemory, slack = 500 * time.Millisecond, 0.7
 	// forgiveAfter is how long a share must be whole for its relapses to be forgotten.
 	forgiveAfter = 5 * time.Minute
 	// A cluster is sized to do without a third of its nodes. With under roomy of them, it has none to spare.
@@ -45,6 +48,8 @@ type Node struct {
 	Ready float64
 	// Strain is a wait that less work could mend.
 	Strain time.Duration
+	// Work is what it does now, in any unit, or 0 if that is not known.
+	Work float64
 	// New says that its past tells nothing, since it has been restarted, or its trouble was no matter of work.
 	New bool
 }
@@ -66,6 +71,8 @@ type state struct {
 	share    float64
 	strained time.Duration
 	relapses int
+	// work is the recent average, and limit the most that this came to while its share last fell.
+	work, limit float64
 }
 
 func (s *state) enter(next phase, share float64) { s.phase, s.age, s.share = next, 0, share }
@@ -87,6 +94,7 @@ func (d *Division) Step(elapsed time.Duration, nodes []Node) {
 			s = &state{share: 1}
 		}
 		s.Node, s.age, next[i] = n, s.age+elapsed, s
+		s.work += (n.Work - s.work) * min(elapsed.Seconds()/workMemory.Seconds(), 1)
 		s.strained = min(max(s.strained+charge(n.Strain, elapsed), 0), lasting)
 	}
 	d.nodes, d.shares = next, model.Shares{}
@@ -117,7 +125,7 @@ func (s *state) advance(overloaded bool) {
 			s.relapses++
 			s.fall()
 		} else if s.phase == rising && s.age >= riseTime && s.calm() {
-			s.rise()
+			s.rise(rising)
 		}
 	case falling, spent:
 		if s.strained == 0 {
@@ -126,15 +134,23 @@ func (s *state) advance(overloaded bool) {
 			s.fall()
 		}
 	case holding:
-		if overloaded {
+		switch {
+		case overloaded:
 			s.fall()
-		} else if s.age >= holds.After(s.relapses) && s.calm() {
-			s.rise()
+		case !s.calm():
+		case s.age >= stepTime && s.work < slack*s.limit: // or a crowd that has passed through would leave it with less than a weak node
+			s.rise(holding)
+		case s.age >= holds.After(s.relapses):
+			s.rise(rising)
 		}
 	}
 }
 
 func (s *state) fall() {
+	if s.phase != falling && s.phase != spent {
+		s.limit = 0
+	}
+	s.limit = max(s.limit, s.work)
 	switch {
 	case s.share == Least && s.phase != holding:
 		s.enter(spent, Least)
@@ -145,11 +161,11 @@ func (s *state) fall() {
 	}
 }
 
-func (s *state) rise() {
+func (s *state) rise(next phase) {
 	if s.share+rise >= 1 {
 		s.enter(whole, 1)
 	} else {
-		s.enter(rising, s.share+rise)
+		s.enter(next, s.share+rise)
 	}
 }
 
@@ -167,7 +183,7 @@ func (d *Division) peers(of *state) []*state {
 
 // hasTakers reports whether a third of the peers that work are calm, and one of those is no weaker than a step would leave the node.
 func (d *Division) hasTakers(giver *state) bool {
-	return d.calmThirds(giver) >= 1 && slices.ContainsFunc(d.peers(giver), func(s *state) bool { return s.calm() && s.share > giver.share*(1-step) })
+	return d.calmThirds(giver) >= 1 && slices.ContainsFunc(d.peers(giver), func(s *state) bool { return s.calm() && s.share >= giver.share*(1-step) })
 }
 
 // calmThirds is how many thirds of the peers that work are calm.
