@@ -64,3 +64,25 @@ func TestAStoreIsNotSilentWhileThePartsOfLongAnswersCome(t *testing.T) {
 	r.hears(1, 50, now)
 	require.True(t, r.allows(1, 1000, asked, silentAfter, now))
 }
+
+func TestPausesOfAFullLinkSoonCountAsNoSilence(t *testing.T) {
+	r, now := &repeats{owed: mostRepeated}, time.Now()
+	pause := func(length time.Duration) (repeated bool) {
+		asked := now
+		now = now.Add(length)
+		repeated = r.allows(1, 1000, asked, silentAfter, now)
+		r.answered(1, 0, now)
+		return repeated
+	}
+	r.answered(1, 0, now)
+	repeated := 0
+	for range 100 {
+		if pause(600 * time.Millisecond) {
+			repeated++
+		}
+	}
+	require.LessOrEqual(t, repeated, 12)
+	require.True(t, pause(time.Second), "a store that is lost")
+	now = now.Add(2 * waryFor)
+	require.True(t, pause(silentAfter), "once the link has room")
+}

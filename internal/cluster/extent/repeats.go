@@ -12,20 +12,26 @@ const (
 	repeatShare, mostRepeated = 20, 8 << 20
 	// A store from which no part of an answer has come for so long has nothing on its way, so to ask another doubles nothing.
 	silentAfter, bulkSilentAfter = 250 * time.Millisecond, 3 * time.Second
+	// A full link loses packets, and TCP then pauses. So each time that a silent store is heard again within waryFor,
+	// a silence must be twice as long for that time, up to mostDoublings.
+	waryFor, mostDoublings = 10 * time.Second, 2
 )
 
 // repeats bounds the bytes that a reader takes in twice to save time. Where its own link is full all reads are late,
 // and to repeat them would keep it full for good (journal/after-a-loss.md). The zero value is ready, and safe for concurrent use.
 type repeats struct {
-	mu    sync.Mutex
-	owed  int
-	heard map[model.NodeID]hearing
+	mu        sync.Mutex
+	owed      int
+	heard     map[model.NodeID]hearing
+	doublings int
+	mistaken  time.Time
 }
 
 // hearing is when a store's answers were last seen to come, and the count of their parts then.
 type hearing struct {
-	at    time.Time
-	parts uint64
+	at     time.Time
+	parts  uint64
+	silent bool // a read has been repeated for that, since then
 }
 
 // answered takes the bytes that a store has brought for a read.
@@ -33,7 +39,7 @@ func (r *repeats) answered(store model.NodeID, bytes int, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.owed = max(r.owed-bytes/repeatShare, 0)
-	r.hear(store, hearing{now, r.heard[store].parts})
+	r.hear(store, hearing{at: now, parts: r.heard[store].parts})
 }
 
 // hears takes the count of the parts of answers that have come from a store. Long answers that share a full link all end late, though their parts keep coming.
@@ -41,13 +47,16 @@ func (r *repeats) hears(store model.NodeID, parts uint64, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if parts != r.heard[store].parts {
-		r.hear(store, hearing{now, parts})
+		r.hear(store, hearing{at: now, parts: parts})
 	}
 }
 
 func (r *repeats) hear(store model.NodeID, h hearing) {
 	if r.heard == nil {
 		r.heard = map[model.NodeID]hearing{}
+	}
+	if last := r.heard[store]; last.silent && !h.silent && h.at.Sub(last.at) < waryFor {
+		r.doublings, r.mistaken = min(r.doublings+1, mostDoublings), h.at
 	}
 	r.heard[store] = h
 }
@@ -60,7 +69,16 @@ func (r *repeats) allows(store model.NodeID, bytes int, asked time.Time, silence
 		r.owed += bytes
 		return true
 	}
-	return min(now.Sub(asked), now.Sub(r.heard[store].at)) >= silence
+	if now.Sub(r.mistaken) > waryFor {
+		r.doublings = 0
+	}
+	last := r.heard[store]
+	if min(now.Sub(asked), now.Sub(last.at)) < silence<<r.doublings {
+		return false
+	}
+	last.silent = true
+	r.hear(store, last)
+	return true
 }
 
 // wasted charges for bytes that were sent ahead, and came too early or too late.
