@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"driftwood.example/driftwood/internal/cluster/rpc"
 )
@@ -100,4 +102,32 @@ func TestAnswersCountOnlyTheirOwnMethodAndConnection(t *testing.T) {
 	_, err = fetch.Call(t.Context(), caller, server.Addr(), new(0))
 	require.NoError(t, err)
 	require.Equal(t, parts, fetch.Answers(copying, caller, server.Addr()))
+}
+
+func TestRepliesThatWaitHoldUpOnlyTheirOwnConnection(t *testing.T) {
+	const more = 1 << 30 // than there is room for
+	slow, other, server := newNode(t), newNode(t), newNode(t)
+	var made atomic.Int32
+	leave := make(chan struct{})
+	fetch.Handle(server, func(ctx context.Context, waits *int) (*[]byte, error) {
+		err := rpc.Reserve(ctx, more)
+		if *waits > 0 {
+			made.Add(1)
+			<-leave
+		}
+		return new([]byte), err
+	})
+	copying := rpc.For(t.Context(), rpc.Copy)
+	var calls errgroup.Group
+	for range 5 {
+		calls.Go(func() error { _, err := fetch.Call(copying, slow, server.Addr(), new(1)); return err })
+	}
+	require.Eventually(t, func() bool { return made.Load() > 0 }, time.Minute, time.Millisecond)
+	_, err := fetch.Call(copying, other, server.Addr(), new(0))
+	require.NoError(t, err)
+	_, err = fetch.Call(rpc.For(t.Context(), rpc.LastCopy), slow, server.Addr(), new(0))
+	require.NoError(t, err)
+	require.Never(t, func() bool { return made.Load() > 1 }, 100*time.Millisecond, time.Millisecond)
+	close(leave)
+	require.NoError(t, calls.Wait())
 }

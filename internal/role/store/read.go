@@ -7,6 +7,7 @@ import (
 
 	"driftwood.example/driftwood/internal/cluster/extent"
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/store/disk"
 )
 
@@ -34,6 +35,11 @@ func (s *Store) readRecent(request *extent.ReadRequest) []*extent.Whole {
 }
 
 func (s *Store) serveBulkRead(ctx context.Context, request *extent.ReadRequest) (*extent.ReadReply, error) {
+	if request.Limit > smallBytes {
+		if err := rpc.Reserve(ctx, int(min(request.Limit, extent.ReadSize))); err != nil {
+			return nil, err
+		}
+	}
 	if request.Upkeep { // it queues apart, or dozens of replays would leave it almost nothing
 		return inUpkeepTurn(ctx, s, request.Extent, request.Offset, func() (*extent.ReadReply, error) { return s.read(request, disk.Uncached, "bulk") })
 	}

@@ -32,7 +32,7 @@ const (
 	mostSteps = 10
 	// A feed that fills a link for good must yield too. Over patience, the least rate grows to one part in
 	// owedPart of the other bytes between the two nodes, which are averaged over othersMemory.
-	patience, owedPart, othersMemory = time.Minute, 4, time.Second
+	patience, owedPart, othersMemory = 5 * time.Minute, 4, time.Second
 )
 
 // Path is what one connection has shown since the last step.

@@ -37,6 +37,7 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task, upload uploade
 			return written, err
 		}
 	}
+	began := time.Now()
 	err = r.build(ctx, task, func(draft *model.Segment, file []byte, read *digest) error {
 		if err := verify(ctx, func(visit func(segment.Event) error) error { return segment.Walk(file, visit) }, read); err != nil {
 			r.misled.Store(true)
@@ -45,7 +46,7 @@ func (r *Rewriter) write(ctx context.Context, task *control.Task, upload uploade
 		index, _ := segment.ParseIndex(file) // verify has read it
 		describe(draft, index)
 		written = draft
-		r.offer(task, file)
+		r.offer(task, file, time.Since(began))
 		return r.Keep(draft.ID, file, task.Urgent)
 	})
 	return written, err
