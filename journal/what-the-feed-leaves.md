@@ -1,0 +1,84 @@
+# Copies, segments and history get what the feed leaves
+
+## The problem
+
+[On full links](full-links.md), copies after a zone's return were the largest item, and had no pace. With the edges' proofs cut, the rig still had 2.7 s, and 2.4 to 2.8 s for the 20 s after the return. TCP fills a link's queue until packets are lost, and each loss stops a live connection for 200 ms or more.
+
+## The rule
+
+A call that can wait has a purpose (`rpc.For`), and takes one of three connections of its own.
+
+| Weight | Purposes |
+|---|---|
+| 8 | History, and a file's last copy |
+| 3 | The reads for a segment or kept file, the copies of a new one, backups, a voter's snapshot and missed entries |
+| 1 | Other copies |
+
+Each node has one budget for what it sends a peer on those (`rpc/spare`). Every 20 ms it reads the kernel's round trip, and sets the kernel's pacing rate.
+
+- The round trip passes both nodes' links, either way. So the sender alone protects both ends, and no message or version is needed. A pause of either process does not lengthen it.
+- The queue is the round trip, less twice its deviation, twice the shortest one, and 5 ms. So distance and jitter are none.
+- With no queue there is no limit, and the socket is never touched. With one, the rate falls until the sender has 4 KB in it for each unit of weight.
+- A rate that stays under a quarter of the two nodes' other bytes grows to that over five minutes. So a drain cannot stop upkeep, and a short trouble costs the feed nothing.
+
+Beside it:
+
+- Bulk reads are repeated within the same twentieth as live ones. A store is not silent while parts of its answers come, and each false alarm doubles the silence that counts, up to 1 s.
+- A read of a copy shrinks from 4 MB to 256 KB while it takes over a second, so that it ends before its timeout.
+- A file with one copy on a store that is up goes first, and takes the place of one under way. In its test that is 23 s against 60.
+- A node with less than a whole [share](shares.md) writes a segment only if no other is idle.
+- A segment that took over 10 s to write is fetched by the other zones, and not made again. One that is made again has 30 s, where it had 10 and was then fetched as well.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pace by the consumers' delay (the check's patches 2 and 2b) | 27, 11 and 30 s alone, and segments fell behind for good. The signal comes a second late, and one late edge stops every link |
+| A window of our own, timed by pings | Not built. A starved process's pauses would look like a queue, and frames of 128 KB from six senders are 33 ms of a starved link |
+| A budget at the receiver too | Not needed: the round trip has its queue |
+| A connection apart for the edges' reads (patch 3) | No gain in the check's runs, so not taken |
+| The kernel's low-priority algorithms | Not tried. Most kernels allow a process only a few algorithms |
+| A deeper fall for a longer queue; no fall while the queue drains; a rise by the root of the rate | In the model, the first two used up to 11 points more of a wide link's spare, and lost as many packets or more on a narrow one. The third hardly evened out the senders. None was kept |
+
+The snapshot's own pace stays (`consensus/parcel`). It guards both disks, which no round trip shows.
+
+## What failed first
+
+- **Large packets.** On loopback, a rate that had fallen to its least gave 0.4 to 1.7 MB/s for the next 5 s. It rose only with each acknowledgement, and one that waited for the next request looked like 5 to 14 ms of queue. It now rises with the time, and the receiver acknowledges at once. Reads of 1 MB then had 242 MB/s over those 5 s.
+- **One connection for all upkeep.** With `--duplex`, a returning zone's segments took 30 s each behind its copies.
+- **A least rate that grew in one minute.** With `--duplex` and a starved leader, upkeep took a tenth of links that were full, and the p99 was 12 s.
+- **A minute to make a segment again.** In that run the oldest event in no segment came to be 101 s old, though later segments were written.
+- **A connection that is dialled over a full link** takes the queue for distance. The shortest round trip is now that of all connections to the peer. This was found by reading.
+
+## The rig
+
+One run each, on a machine that other work shared, with the generator at most 12 ms late. Figures are seconds. The first two are worst-10-s p99s, and the zone returns at 55. With wide links the oldest event in no segment is 16 to 24 s old.
+
+| | All | Worst class | Oldest in no segment, at most | Under 25 again at | All copies from |
+|---|---|---|---|---|---|
+| The budget alone, with every proof to every edge | 35 | 41 | 86 | Never | Never |
+| Fewer proofs, no budget | 2.7 | 2.9 | 34 | 82 | 68 |
+| Fewer proofs, and the budget's first form | 1.2, 1.5 | 1.8, 2.3 | 62, 47 | Not by 85; 97 | Not by 85; 91 |
+| Fewer proofs and shares, no budget | 2.8 | 4.1 | 35 | 76 | 62 |
+| **All three** | 1.1, 1.0 | 1.6, 1.5 | 49, 40 | 85, 71 | 85, 83 |
+| With other nodes starved (`--seed` 2 and 3) | 1.9, 1.2 | 2.4, 2.0 | 44, 51 | 86, 80 | 77, 90 |
+| With `--duplex` (seeds 1 and 2) | 1.7, 3.0 | 2.2, 3.2 | 65, 78 | 112; 28 s old at 116 | 100, 119 |
+
+So the feed's gain costs time: files have all their copies about 20 s later. Without `--duplex`, the worst 10 s are now those of the cut itself, and no later 5 s pass 1 s. The links lose 44 to 200 packets in a run, where they lost over 700.
+
+## Are the bytes needed?
+
+KB a commit, over both ends of all links.
+
+- **Segments cost 9 to 14.** A writer lacks two thirds of the extents, and each zone makes its own copy. To fetch that instead costs about the same, since a segment is half the size. Only segments cut by where the extents lie would cost less, and that is another format.
+- **A returning zone copies no file that it has:** it checks those in place. About half of what it fetches are extents that have three copies in the other two zones, and will be rewritten within 40 s. To skip them would save an estimated fifth of the upkeep after a return. But until then a second zone's loss could leave one copy, so they go last and are not skipped.
+- **Raft costs 1.1 with three voters and 2.2 with five,** and 3 to 5 in the 25 s after a return. Its [repeated probes](bugs/bug-0.8-limits-01-raft-messages-pile-up.md) were needless.
+
+## What it costs, and what is left
+
+- Where bulk alone fills a link, the model uses 93 to 100% of what the feed leaves at 240 MB/s, or 77 to 89% if that is under a fifth of the link. At the rig's 24 MB/s, six senders may use as little as 62%.
+- Between senders, weights count only on a link that is nearly full. Otherwise they get about equal parts.
+- A link that drops packets with no queue, as a policer does, shows nothing. Nor does a queue that is shorter than a far peer's distance. Both are left to TCP, as before.
+- Distance and jitter were tried only in the model, since this machine has no `netem`. On a link of 100 MB/s that bulk alone fills, it had 97.7 and 98.2 MB/s, against 98.4 and 97.5 with no purpose.
+- On loopback, seven patterns of reads had the same rate with a purpose and without, within 9%, two of them on full cores. A lone node has no connections. A node has up to two more for each peer, either way, while they are in use.
+- The simulated kernel has no round trips, so no test on virtual time is paced. The model in `rpc/spare` and the rig stand in for that.
