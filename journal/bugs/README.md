@@ -7,6 +7,12 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | Name in the README | Id in the journal | Read |
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
+| status before a late key | x-accounts/03 | [note](bug-0.8-x-accounts-03-status-before-a-late-key.md) |
+| trailing head | y-accounts/01 | [note](bug-0.8-L12-parked-commits-in-doubt.md) |
+| clock behind a drop | y-accounts/02 | [note](bug-0.8-known-dropped-backlog-returns.md#clock-behind-a-drop) |
+| former key after an import | y-records/04 | [note](bug-0.8-y-records-04-a-former-key-replaces-an-import.md) |
+| deleted while paused | y-records/03 | [note](bug-0.8-y-records-a-later-head-is-forgotten.md#deleted-while-paused) |
+| crowded shelves | x-hosts/01 | [note](bug-0.8-x-hosts-01-a-shelf-displaces-commits.md) |
 | slow replay after expiry | | [note](bug-0.8-known-slow-replay-after-expiry.md) |
 | needless sync | a needless #sync | [note](bug-0.8-known-needless-syncs.md) |
 | restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |
