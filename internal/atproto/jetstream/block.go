@@ -71,10 +71,17 @@ const firstLength, texts, fixedRowBytes = 4, 5, 34
 // ErrBadBlock refuses a frame whose columns do not agree.
 var ErrBadBlock = errors.New("a block of the archive is malformed")
 
+const blockWindow = 1 << 20
+
 var (
-	blockEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), zstd.WithLowerEncoderMem(true)) // the options are valid
+	blockEncoder    = newEncoder()
 	blockDecoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(MaxBlockBytes))
 )
+
+func newEncoder(more ...zstd.EOption) *zstd.Encoder {
+	encoder, _ := zstd.NewWriter(nil, append(more, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockWindow), zstd.WithLowerEncoderMem(true))...) // the options are valid
+	return encoder
+}
 
 // Block gathers rows. The zero value is empty.
 type Block struct {
@@ -106,14 +113,16 @@ func (b *Block) Renumber(after int64) {
 }
 
 // Frame returns the block as getBlock gives it.
-func (b *Block) Frame() []byte {
+func (b *Block) Frame() []byte { return b.FrameWith(nil) }
+
+func (b *Block) encode(compress func(packed, plain []byte) []byte) []byte {
 	space := frameSpaces.Get().(*frameSpace)
 	defer frameSpaces.Put(space)
 	space.plain = binary.LittleEndian.AppendUint32(space.plain[:0], uint32(b.Rows))
 	for _, column := range slices.Concat(b.numbers[:], b.texts[:]) {
 		space.plain = append(space.plain, column...)
 	}
-	space.packed = blockEncoder.EncodeAll(space.plain, space.packed[:0])
+	space.packed = compress(space.packed[:0], space.plain)
 	return bytes.Clone(space.packed)
 }
 
@@ -133,13 +142,7 @@ func (b *Block) Reset() {
 }
 
 // ReadBlock checks a frame, and returns its rows. They share one Row, whose texts stay valid.
-func ReadBlock(frame []byte) (iter.Seq[*Row], error) {
-	data, err := blockDecoder.DecodeAll(frame, nil)
-	if err != nil {
-		return nil, errors.Join(ErrBadBlock, err)
-	}
-	return readColumns(data, false)
-}
+func ReadBlock(frame []byte) (iter.Seq[*Row], error) { return Packed(nil).ReadPage(frame) }
 
 // SkimBlock is ReadBlock for a caller that keeps few rows. The texts of each are good only until it returns.
 func SkimBlock(frame []byte, visit func(*Row)) (err error) {

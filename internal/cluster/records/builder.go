@@ -52,7 +52,7 @@ func (p *draftPage) full() bool { return p.Rows == pageRows || p.Bytes >= p.full
 
 func (p *draftPage) finish() []byte {
 	defer work.Enter(work.Upkeep).Leave()
-	frame := p.Frame()
+	frame := p.Page()
 	if p.full() {
 		p.Reset()
 		largePages.Put(p)

@@ -3,7 +3,7 @@
 //
 //	"DWKPT" | version | the size of the head, and its checksum | directory, in CBOR | pages | the shard keys of its accounts, sorted
 //
-// A page is a block of Jetstream's archive with the rows of one topic.
+// A page is a block of Jetstream's archive with the rows of one topic, in one or two frames.
 package records
 
 import (

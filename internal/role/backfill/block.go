@@ -20,17 +20,17 @@ const maxLists = 8
 func (s *Server) Block(ctx context.Context, name *records.Name, index int, keep func(frame []byte)) error {
 	asked := *name
 	asked.OfClient = true
-	return s.withBlock(ctx, &asked, index, func(rows []jetstream.Row) {
-		frame := frameOf(rows)
+	return s.withBlock(ctx, &asked, index, func(rows []jetstream.Row, pages jetstream.Packed) {
+		frame := frameOf(rows, pages)
 		s.sent.Add(float64(len(rows)))
 		keep(frame)
 	})
 }
 
-func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, use func([]jetstream.Row)) error {
+func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, use func([]jetstream.Row, jetstream.Packed)) error {
 	return persist(ctx, func() (err error) {
 		if len(name.Selection.Spans) > 0 {
-			return s.withSpansBlock(ctx, name, use)
+			return s.withSpansBlock(ctx, name, func(rows []jetstream.Row) { use(rows, nil) })
 		}
 		var list *control.KeptList
 		var all, some []excerpt
@@ -52,7 +52,7 @@ func (s *Server) withBlock(ctx context.Context, name *records.Name, index int, u
 // spareBlocks are empty. One that grows from nothing copies its rows several times.
 var spareBlocks = sync.Pool{New: func() any { return new(jetstream.Block) }}
 
-func frameOf(rows []jetstream.Row) []byte {
+func frameOf(rows []jetstream.Row, pages jetstream.Packed) []byte {
 	defer work.Enter(work.Replay).Leave()
 	b := spareBlocks.Get().(*jetstream.Block)
 	defer spareBlocks.Put(b)
@@ -60,7 +60,7 @@ func frameOf(rows []jetstream.Row) []byte {
 	for i := range rows {
 		b.Add(&rows[i])
 	}
-	return b.Frame()
+	return b.FrameWith(pages)
 }
 
 // Segment is Block for the file of all a name's blocks. One is made at a time, since no plan calls for any.
@@ -90,8 +90,8 @@ func (s *Server) Segment(ctx context.Context, name *records.Name, keep func(file
 
 func bySeq(a, b jetstream.Row) int { return cmp.Compare(a.Seq, b.Seq) }
 
-// withRows calls use with the wanted rows of some excerpts, in order.
-func (s *Server) withRows(ctx context.Context, name *records.Name, list *control.KeptList, excerpts []excerpt, use func([]jetstream.Row)) error {
+// withRows calls use with the wanted rows of some excerpts, in order, and with what their pages have compressed already.
+func (s *Server) withRows(ctx context.Context, name *records.Name, list *control.KeptList, excerpts []excerpt, use func([]jetstream.Row, jetstream.Packed)) error {
 	const blocksPerCore = 4
 	const copies = 4 // of a row's bytes, on its way from a page to a block
 	count, bytes := sizeOf(excerpts...)
@@ -117,9 +117,10 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 	defer s.memory.Release(memory)
 	err = inParallel(excerpts, func(e *excerpt) error { return s.load(ctx, e) })
 	rows, since := make([]jetstream.Row, 0, min(count, jetstream.MaxBlockRows)), name.Selection.Since(&list.Keeping)
+	pages := jetstream.Packed{}
 	for _, e := range excerpts {
 		for i := 0; i < len(e.pages) && err == nil; i++ {
-			err = eachRow(e.frames[i], func(r *jetstream.Row) {
+			err = eachRow(e.frames[i], pages, func(r *jetstream.Row) {
 				if !e.shares(r) || !name.Selection.Wants(&e.pages[i], r) || len(r.Collection) == 0 && r.Seq <= since {
 					return
 				}
@@ -141,7 +142,7 @@ func (s *Server) withRows(ctx context.Context, name *records.Name, list *control
 		return err
 	}
 	work.Do(work.Replay, func() { slices.SortFunc(rows, bySeq) })
-	use(rows)
+	use(rows, pages)
 	return nil
 }
 

@@ -131,7 +131,7 @@ func (l *library) addMended(ctx context.Context, d *deaths, f *control.PlacedFil
 func (d *deaths) add(frame []byte, through int64) error {
 	var items []sorted.Item
 	last := d.through
-	if err := eachRow(frame, func(r *jetstream.Row) {
+	if err := eachRow(frame, nil, func(r *jetstream.Row) {
 		if r.Seq > last && r.Seq <= through {
 			items, last = d.AppendItems(items, r), r.Seq
 			if d.unended != nil {

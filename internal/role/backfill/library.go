@@ -198,7 +198,7 @@ func (l *library) walk(ctx context.Context, seqs model.SeqRange, wanted func(*re
 func (l *library) eachRowOf(ctx context.Context, e excerpt, visit func(*jetstream.Row)) error {
 	err := l.load(ctx, &e)
 	for i := 0; i < len(e.frames) && err == nil; i++ {
-		err = eachRow(e.frames[i], func(r *jetstream.Row) {
+		err = eachRow(e.frames[i], nil, func(r *jetstream.Row) {
 			if e.shares(r) {
 				visit(r)
 			}
@@ -212,9 +212,9 @@ func (e *excerpt) shares(r *jetstream.Row) bool {
 }
 
 // eachRow decodes a page in its turn for a core.
-func eachRow(frame []byte, visit func(*jetstream.Row)) error {
+func eachRow(frame []byte, pages jetstream.Packed, visit func(*jetstream.Row)) error {
 	defer work.Enter(work.Replay).Leave()
-	rows, err := jetstream.ReadBlock(frame)
+	rows, err := pages.ReadPage(frame)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ func (s *Server) scanRows(ctx context.Context, name *records.Name, seqs model.Se
 		}
 		for _, part := range plan.Names {
 			for i := 0; i < part.Blocks() && more; i++ {
-				if err := s.withBlock(ctx, &part, i, func(rows []jetstream.Row) {
+				if err := s.withBlock(ctx, &part, i, func(rows []jetstream.Row, _ jetstream.Packed) {
 					defer work.Enter(work.Replay).Leave()
 					for i := 0; i < len(rows) && more; i++ {
 						more = visit(&rows[i])

@@ -49,7 +49,7 @@ func (im *importer) scanUndone(ctx context.Context, state *control.KeptList, nam
 			return err
 		}
 		var rows []jetstream.Row
-		err = eachRow(frame, func(r *jetstream.Row) {
+		err = eachRow(frame, nil, func(r *jetstream.Row) {
 			if !r.HasRecord() || !name.Selection.Wants(p, r) || isListed(r.Seq) || redacted[string(r.DID)] != 0 {
 				return
 			}
