@@ -21,7 +21,8 @@ type step struct {
 
 // mark is how far the consumers of a class had come.
 type mark struct {
-	delay time.Duration
+	// Of their delay, spared is the part that only a minority has, as far as the class has any to spare.
+	delay, spared time.Duration
 	// They had the bytes that had entered and got their seqs by these moments.
 	entered, sequenced time.Time
 	bytes              float64
@@ -43,11 +44,13 @@ func (l ledger) last() *step {
 // add takes a report. While none comes, the consumers are known to have no more than the last one said.
 func (l *ledger) add(t totals, trip time.Duration, r Report, now time.Time) {
 	s := step{now, t, trip, l.last().marks}
-	if r.Paced { // the wait for a poll leaves no time to spare for the latest consumer
-		r.Following = r.Latest()
-	}
 	for c := range Classes {
-		s.marks[c].delay = rules[c].delay(r.Following) + min(max(r.Age-hearing, 0), remembered)
+		f, spare := r.Following, rules[c].spareUnless(r.Paced)
+		// The wait for a poll leaves no time to discount the latest consumer's delay. And a queue that is discounted passes for speed.
+		if r.Paced || spare > 0 {
+			f = f.Latest()
+		}
+		s.marks[c].delay, s.marks[c].spared = rules[c].delay(f)+min(max(r.Age-hearing, 0), remembered), min(f.Few, spare)
 	}
 	*l = append(l.from(now.Add(-remembered)), s)
 }

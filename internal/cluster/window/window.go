@@ -100,6 +100,7 @@ type gate struct {
 	queued, overfilled time.Time
 	standing           time.Duration
 	size               float64
+	ceiling            ceiling
 	// The size is let in evenly over a round trip, at pace. Left is what has added up.
 	pace, trickle, left float64
 }
@@ -131,17 +132,24 @@ func (w *Window) Hear(r Report, now time.Time) {
 	w.fanout = r.fanout()
 	for c := range Classes {
 		g, rule, delay := &w.gates[c], rules[c], w.ledger.longestDelay(c, burst)
-		if delay < g.standing || delay < mostStanding && now.Sub(w.bulk) > standsAfter && !r.Paced {
-			g.standing += time.Duration(float64(delay-g.standing) * (1 - halved(elapsed, standsAfter)))
+		spared := w.ledger.last().marks[c].spared
+		if common := delay - spared; common < g.standing || common < mostStanding && now.Sub(w.bulk) > standsAfter && !r.Paced {
+			g.standing += time.Duration(float64(common-g.standing) * (1 - halved(elapsed, standsAfter)))
 		}
 		w.ledger.acknowledge(c, delay, way)
 		g.rate *= thinned
-		rate, depth := w.reckon(c, r, max(delay-g.standing, 0), burst, elapsed), g.standing+rule.depthAfter(burst)
+		rate, depth := w.reckon(c, r, max(delay-g.standing-spared/2, 0), burst, elapsed), g.standing+rule.depthAfter(burst)+spared
 
 		g.size = rate*(way+depth).Seconds() + leastRate/r.senders()*rule.depth.Seconds()
 		// A burst that is read early has raised the rate already, so the time that it leaves must not raise the pace again.
 		lasts := max(delay, min(3*delay, readingTime(burst)))
-		g.pace = g.size/(way+lasts).Seconds() - w.ledger.assured()
+		g.pace = g.size / (way + lasts).Seconds()
+		if rule.spareUnless(r.Paced) > 0 {
+			if g.ceiling.note(w.ledger.rate(c, provenSpan), thinned, elapsed); now.Sub(g.overfilled) < trustReturns {
+				g.pace = min(g.pace, g.ceiling.rate()+leastRate/r.senders())
+			}
+		}
+		g.pace -= w.ledger.assured()
 		g.trickle = max(rule.trickle, rule.loneTrickle/float64(max(r.Consumers, 1)))
 		if r.Shut && c != Surge {
 			g.size, g.trickle = 0, rule.trickle
