@@ -36,6 +36,8 @@ The data is in memory, so nothing waits for a disk. The last node in the first c
 
 **Some of the gain is deferred work.** Segments need about 12 KB a commit, and get 7 in these short drains. At the end the oldest event in no segment was 36 to 45 s old, where the first column had 19. With all 12, these rates would be 6% lower [arithmetic].
 
+**At 71e8b7ea, one run of the whole tenth, 360,000 commits, drained at 3,962 commits/s,** or 4,322 without its first and last tenth. That takes 1.4 times the limit. By then edges compressed for themselves on full links, and commits without proofs had a dictionary. A commit took 61 KB, the links were 89% in use, the window was shut for 4% of the time, and consumers were 0.24 s behind the first at p99. Five nodes were done after 86 s, eight after 89, and all after 90. Segments got 4.6 KB a commit and were 84 s behind, so with all of theirs it would be about 3,500 [arithmetic].
+
 ## The window's cycle
 
 A trace of each node, 20 times a second, showed the same cycle every 2 to 4 s:
@@ -81,9 +83,10 @@ So the depth gains the speed, and the ceiling pays for it. A variant with 600 ms
 
 ## What stands in the way
 
-- **Bytes.** At 74 KB, full links would carry 4,000 commits/s. Compressed forms and segments are the 18 KB beyond the roofline.
+- **Segments fall behind while a drain fills the links.** No run was long enough to show them keep up.
 - **Cores, at full size.** The nine machines spent 1,562 µs a commit, so 25,000 a second would take 39 of their 72 cores before the kernel's part. A profile of three nodes with 6 M accounts is flat: rows 16%, verifying 11%, extents 8%, and nothing else more.
 - **Paced polls.** With default flags the backlog comes in bursts, each of which the latest consumer must read in 0.72 s. An even flow needs live events to pass bulk in a node's batches, which are in one order. It was not built.
+- **The flight is slow to follow longer trips.** In the flow's model, a node with 27 MB/s of live hosts has its trips go from 20 to 500 ms. The flight stays at 4 MB for 4 s, in which small hosts take all of it, and large ones fall 4 to 5 s behind. While it then stays full, a probe every 10 s costs about a second of intake. On a node with a tenth to spare, a host that had passed 5 s counted as returned, got a sixteenth of the others' turns, and lost 0.9 s in each. So a few hosts can wait for minutes beside a live median, and the window is not the cause. Nothing was changed, since the rig with `tenth.sh` did not show it.
 - The opening backlog has no live hosts, so only `outage-herd` and the tests on virtual time show that those stay under 2 s.
 
 ## One node
