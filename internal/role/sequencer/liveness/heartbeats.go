@@ -1,6 +1,7 @@
 package liveness
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -135,7 +136,26 @@ func (h *Heartbeats) All(now time.Time) (all map[model.NodeID]Contact, unheard t
 		gone := h.refused[last.Node.Addr] > alive && ran-alive > 2*control.HeartbeatInterval // a firewall may refuse for one that still calls
 		all[id] = Contact{Node: last.Node, Silence: ran - alive, Gone: gone, Vitals: last.Vitals, Ailing: last.at - last.well}
 	}
+	fallTogether(all)
 	return all, ran - h.since - h.grace
+}
+
+// fallTogether gives a node the silence of one in its zone that is down, if both began within about a heartbeat.
+// Its own verdict would come just after the other's, and wait behind the moves of that one's hosts.
+func fallTogether(all map[model.NodeID]Contact) {
+	const apart = control.HeartbeatInterval * 3 / 2
+	heard := maps.Clone(all)
+	for _, down := range heard {
+		if down.Silence <= DownAfter || down.Silence > DownAfter+apart || down.Node.Zone == "" {
+			continue
+		}
+		for id, c := range heard {
+			if c.Node.Zone == down.Node.Zone && c.Silence >= down.Silence-apart {
+				c.Silence = max(all[id].Silence, down.Silence)
+				all[id] = c
+			}
+		}
+	}
 }
 
 // Vitals returns a node's last figures.
