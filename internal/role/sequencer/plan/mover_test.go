@@ -192,7 +192,7 @@ func TestHostsThatOweRecordsAreTheLastToMoveForBalance(t *testing.T) {
 
 func TestTheLeaderOfManyReadsLittleTraffic(t *testing.T) {
 	y := newYard(9, 9000)
-	y.Contacts[1] = liveness.Contact{Vitals: control.Vitals{Progress: control.Progress{Leader: 1}}}
+	y.Leader = 1
 	y.run(10 * time.Second)
 	_, share := y.holds(1)
 	require.Less(t, share, 0.04)

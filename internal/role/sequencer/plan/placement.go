@@ -18,6 +18,8 @@ const (
 	reliefSpeed = 4
 	// Leading costs about as much as reading one part in leadersPart of the traffic, and every event waits for it.
 	leadersPart = 8
+	// A leader has less time left for handshakes, so each counts as leadersDials.
+	leadersDials = 1.25
 	// A reader near the leader dials nearFirst of a lost node's hosts before a distant one dials any. That takes less than the round trips which it saves.
 	nearFirst = 200
 )
@@ -29,6 +31,7 @@ type reader struct {
 	weight  float64 // the part of that which it may be given
 	sockets int
 	leads   bool
+	busier  bool       // it leads, and no reader is distant
 	distant bool       // from the leader
 	shaky   bool       // it is on its way to a verdict, and most are not
 	hosts   []HostLoad // those that it had at first
@@ -58,10 +61,14 @@ func (r *reader) fitness() int {
 
 // turn is lower for the reader that is next to dial a host.
 func (r *reader) turn(h HostLoad) float64 {
-	if r.distant && h.Node != 0 {
-		return r.borne(int64(r.given)) + nearFirst
+	turn := r.borne(int64(r.given))
+	if r.busier && h.Node != 0 {
+		turn *= leadersDials
 	}
-	return r.borne(int64(r.given))
+	if r.distant && h.Node != 0 {
+		turn += nearFirst
+	}
+	return turn
 }
 
 // placement is one pass of a Mover over the hosts.
@@ -80,12 +87,13 @@ func newPlacement(c Cluster) (p placement) {
 			if vitals.Throttle != 0 {
 				p.throttled, weight = true, 0
 			}
-			p.readers = append(p.readers, &reader{id: n.ID, share: c.Shares.Of(n.ID), weight: weight, distant: c.Distant(c.View, c.Leader, n), leads: vitals.Progress.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
+			p.readers = append(p.readers, &reader{id: n.ID, share: c.Shares.Of(n.ID), weight: weight, distant: c.Distant(c.View, c.Leader, n), leads: c.Leader == n.ID, sockets: cmp.Or(vitals.Progress.Sockets, everything)})
 		}
 	}
 	mostSound := 2*model.Count(p.readers, func(r *reader) bool { return c.Sound(r.id) }) > len(p.readers)
 	for _, r := range p.readers {
 		r.shaky = mostSound && !c.Sound(r.id)
+		r.busier = r.leads && !slices.ContainsFunc(p.readers, func(r *reader) bool { return r.distant })
 	}
 	return p
 }

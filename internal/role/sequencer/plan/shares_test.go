@@ -59,3 +59,12 @@ func TestAReaderWithASmallerShareIsRidOfLargeHostsButNotOfAFlood(t *testing.T) {
 		require.Zero(t, y.run(time.Minute))
 	}
 }
+
+func TestALeaderDialsFewerOfALostNodesHosts(t *testing.T) {
+	y := newYard(3, 2700)
+	y.run(ms)
+	y.Leader = 2
+	y.setDown(1, liveness.Contact{Gone: true})
+	y.run(ms)
+	require.Equal(t, []int{1300, 1400}, []int{y.count(2), y.count(3)})
+}
