@@ -19,6 +19,8 @@ Each node has one budget for what it sends a peer on those (`rpc/spare`). Every 
 - The round trip passes both nodes' links, either way. So the sender alone protects both ends, and no message or version is needed. A pause of either process does not lengthen it.
 - The queue is the round trip, less twice its deviation, twice the shortest one, and 5 ms. So distance and jitter are none.
 - With no queue there is no limit, and the socket is never touched. With one, the rate falls until the sender has 4 KB in it for each unit of weight.
+- Each step with a queue takes 30% off, but only 6% of that lasts once the queue has gone.
+- A queue that yielding does not shorten [is tested](bugs/bug-0.8-t-speed-01-a-queue-that-is-not-the-feeds.md).
 - A rate that stays under a quarter of the two nodes' other bytes grows to that over five minutes. So a drain cannot stop upkeep, and a short trouble costs the feed nothing.
 
 Beside it:
@@ -26,7 +28,7 @@ Beside it:
 - Bulk reads are repeated within the same twentieth as live ones. A store is not silent while parts of its answers come, and each false alarm doubles the silence that counts, up to 1 s.
 - A read of a copy shrinks from 4 MB to 256 KB while it takes over a second, so that it ends before its timeout.
 - A file with one copy on a store that is up goes first, and takes the place of one under way. In its test that is 23 s against 60.
-- A node with less than a whole [share](shares.md) writes a segment only if no other is idle.
+- A node with less than a whole [share](shares.md) writes a segment only if no other is idle, and upkeep reads from it last.
 - A segment that took over 10 s to write is fetched by the other zones, and not made again. One that is made again has 30 s, where it had 10 and was then fetched as well.
 
 ## Options
@@ -48,6 +50,7 @@ The snapshot's own pace stays (`consensus/parcel`). It guards both disks, which 
 - **One connection for all upkeep.** With `--duplex`, a returning zone's segments took 30 s each behind its copies.
 - **A least rate that grew in one minute.** With `--duplex` and a starved leader, upkeep took a tenth of links that were full, and the p99 was 12 s.
 - **A minute to make a segment again.** In that run the oldest event in no segment came to be 101 s old, though later segments were written.
+- **Falls that lasted.** On nine real machines, whose links stall when their cores are withheld, segments fell behind with the links half used. That the budget did this is inferred: in the model, a link that stalls for 15% of the time gave one sender 14 to 25% of its spare. To fall only for a queue that had stood for 90 ms gave 39 to 43%, and lost more packets. To undo most of a fall gave 80 to 93%.
 - **A connection that is dialled over a full link** takes the queue for distance. The shortest round trip is now that of all connections to the peer. This was found by reading.
 
 ## The rig
@@ -76,7 +79,7 @@ KB a commit, over both ends of all links.
 
 ## What it costs, and what is left
 
-- Where bulk alone fills a link, the model uses 93 to 100% of what the feed leaves at 240 MB/s, or 77 to 89% if that is under a fifth of the link. At the rig's 24 MB/s, six senders may use as little as 62%.
+- In the model the senders use over 90% of what the feed leaves of a steady link. Of one that stalls for 30% of the time, they may use as little as a third.
 - Between senders, weights count only on a link that is nearly full. Otherwise they get about equal parts.
 - A link that drops packets with no queue, as a policer does, shows nothing. Nor does a queue that is shorter than a far peer's distance. Both are left to TCP, as before.
 - Distance and jitter were tried only in the model, since this machine has no `netem`. On a link of 100 MB/s that bulk alone fills, it had 97.7 and 98.2 MB/s, against 98.4 and 97.5 with no purpose.

@@ -86,3 +86,14 @@ func TestPausesOfAFullLinkSoonCountAsNoSilence(t *testing.T) {
 	now = now.Add(2 * waryFor)
 	require.True(t, pause(silentAfter), "once the link has room")
 }
+
+func TestUpkeepLeavesAStoreWithNothingToSpareEvenForAnotherZone(t *testing.T) {
+	net := rpc.NewLone()
+	view := &model.View{Nodes: []model.Node{{ID: 1, Addr: net.Addr(), Zone: "a"}, {ID: 2, Zone: "a"}, {ID: 3, Zone: "b"}}, Shares: model.Shares{1: .5, 2: .5}}
+	first := func(r *Reader, stores ...model.NodeID) model.NodeID {
+		return r.ranking.order(view, stores, time.Now())[0].store.ID
+	}
+	require.EqualValues(t, 3, first(NewUpkeepReader(net, fixedView{view}), 2, 3))
+	require.EqualValues(t, 1, first(NewUpkeepReader(net, fixedView{view}), 1, 3))
+	require.EqualValues(t, 2, first(NewReader(net, fixedView{view}), 2, 3))
+}

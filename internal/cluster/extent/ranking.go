@@ -30,6 +30,8 @@ const (
 // ranking remembers how stores have answered, to choose whom to ask first.
 type ranking struct {
 	self string
+	// upkeep leaves a store that has less than a whole share, even for another zone. Every segment would wait for it.
+	upkeep bool
 
 	mu      sync.Mutex
 	busy    map[model.NodeID]int // reads under way
@@ -50,7 +52,7 @@ func (r *ranking) order(view *model.View, stores []model.NodeID, now time.Time) 
 	maps.DeleteFunc(r.shunned, func(_ model.NodeID, until time.Time) bool { return now.After(until) })
 	burden := func(store model.NodeID) float64 { return float64(r.busy[store]+1) / view.Shares.Of(store) }
 	slices.SortStableFunc(routes, func(a, b route) int {
-		return cmp.Or(cmp.Compare(r.class(a.store, zone), r.class(b.store, zone)), cmp.Compare(burden(a.store.ID), burden(b.store.ID)))
+		return cmp.Or(cmp.Compare(r.class(view, a.store, zone), r.class(view, b.store, zone)), cmp.Compare(burden(a.store.ID), burden(b.store.ID)))
 	})
 	return routes
 }
@@ -70,16 +72,16 @@ func (r *ranking) nearest(view *model.View, stores []model.NodeID, now time.Time
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return routes[0].store, r.class(routes[0].store, r.zone(view)) <= 1
+	return routes[0].store, r.class(view, routes[0].store, r.zone(view)) <= 1
 }
 
 // class is lower for a store that is better for a reader in a zone.
-func (r *ranking) class(node model.Node, zone model.Zone) int {
+func (r *ranking) class(view *model.View, node model.Node, zone model.Zone) int {
 	_, shunned := r.shunned[node.ID]
 	switch {
 	case node.Down:
 		return 4
-	case shunned || node.Degraded != "":
+	case shunned || node.Degraded != "" || r.upkeep && node.Addr != r.self && view.Shares.Of(node.ID) < 1:
 		return 3
 	case node.Zone != zone:
 		return 2

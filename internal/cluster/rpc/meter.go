@@ -107,7 +107,7 @@ func (t *tally) Received(bytes int) {
 	t.in.Add(float64(bytes))
 	t.frames.Add(1)
 	if !t.yields {
-		t.peer.others.Add(int64(bytes))
+		t.peer.passing(bytes)
 	} else if bytes >= promptBytes {
 		t.socket.Acknowledge()
 	}
@@ -118,6 +118,6 @@ func (t *tally) Sent(bytes int) {
 	if t.yields {
 		t.peer.sending(bytes)
 	} else {
-		t.peer.others.Add(int64(bytes))
+		t.peer.passing(bytes)
 	}
 }

@@ -23,12 +23,14 @@ const measureAfter = 5 * time.Second
 type peers struct {
 	mu     sync.Mutex
 	byAddr map[string]*peer
+	feed   atomic.Int64 // all bytes that have not yielded
 }
 
 // peer holds the connections that yield to its budget. The kernel times their round trips, which no pause of
 // either process lengthens, and spaces their packets.
 type peer struct {
 	addr string
+	feed *atomic.Int64 // that of the peers
 	stop context.CancelFunc
 	wake chan struct{}
 	// These are the bytes since the last step: those that yield, and all the others either way.
@@ -37,6 +39,7 @@ type peer struct {
 	// These belong to the goroutine that takes the steps.
 	shortest time.Duration
 	measured time.Time
+	fed      int64 // the feed at the last step
 
 	mu      sync.Mutex  // taken after that of the peers
 	sockets []limitable // of all its connections
@@ -64,7 +67,7 @@ func (all *peers) join(addr string, socket limitable) *peer {
 	p := all.byAddr[addr]
 	if p == nil {
 		ctx, stop := context.WithCancel(context.Background())
-		p = &peer{addr: addr, stop: stop, wake: make(chan struct{}, 1)}
+		p = &peer{addr: addr, feed: &all.feed, fed: all.feed.Load(), stop: stop, wake: make(chan struct{}, 1)}
 		if all.byAddr == nil {
 			all.byAddr = map[string]*peer{}
 		}
@@ -95,6 +98,11 @@ func (p *peer) add(socket limitable, weight int) {
 	p.paths = append(slices.Clip(p.paths), &path{socket: socket, weight: weight, rate: spare.Unlimited})
 }
 
+func (p *peer) passing(bytes int) {
+	p.others.Add(int64(bytes))
+	p.feed.Add(int64(bytes))
+}
+
 func (p *peer) sending(bytes int) {
 	if p.sent.Add(int64(bytes)) >= wakeBytes {
 		wait.Signal(p.wake)
@@ -120,6 +128,9 @@ func (p *peer) pace(ctx context.Context) {
 			return
 		}
 		now := time.Now()
+		if !now.Truncate(spare.TruceEvery).Equal(last.Truncate(spare.TruceEvery)) {
+			budget.Truce()
+		}
 		busy, last = p.step(&budget, now.Sub(last)), now
 	}
 }
@@ -139,7 +150,9 @@ func (p *peer) step(budget *spare.Budget, elapsed time.Duration) (busy bool) {
 		seen[i] = spare.Path{Weight: path.weight, Arrived: int64(arrived - path.arrived), Waiting: now.Waiting, Trip: now.Trip, Jitter: now.Jitter, Shortest: min(now.Shortest, p.shortest)}
 		path.arrived, busy = arrived, busy || now.Waiting
 	}
-	for i, rate := range budget.Step(elapsed, p.others.Swap(0), seen) {
+	before := p.fed
+	p.fed = p.feed.Load()
+	for i, rate := range budget.Step(elapsed, p.others.Swap(0), p.fed-before, seen) {
 		if path := paths[i]; rate != path.rate {
 			path.rate = rate
 			path.socket.Limit(rate)

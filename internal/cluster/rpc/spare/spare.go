@@ -21,6 +21,8 @@ const Unlimited = math.MaxUint32
 const (
 	// A round trip may double, and grow by so much more, before that counts as a queue.
 	tolerance = 5 * time.Millisecond
+	// A queue may be that of a burst, or of a machine that has lost its core for a moment. So only this much of a fall lasts beyond it.
+	lastingFall = 0.94
 	// For each unit of weight a sender may keep so many bytes in the queue. So no sender crowds out another, and the least spare goes by weight.
 	queuedBytes = 4 << 10
 	// leastRate, in bytes a second on each connection, ends any read in time.
@@ -51,20 +53,29 @@ func (p Path) busy() bool { return p.Waiting || p.Arrived > 0 }
 
 // Budget is that for one peer. The zero value is ready.
 type Budget struct {
-	rate, others float64       // bytes a second; the rate is 0 for none
-	unheard      time.Duration // since anything arrived
-	held         time.Duration // for how long it has had less than it is owed, lately
+	rate, others, feed float64       // bytes a second; the rate is 0 for none
+	unheard            time.Duration // since anything arrived
+	held               time.Duration // for how long it has had less than it is owed, lately
+	resumed            float64       // the rate once the queue has gone
+	contest            contest
 }
 
-// Step takes the time since the last one, and the bytes that did not yield meanwhile, either way. It returns each path's rate.
-func (b *Budget) Step(elapsed time.Duration, others int64, paths []Path) []uint32 {
-	b.others += (float64(others)/elapsed.Seconds() - b.others) * min(elapsed.Seconds()/othersMemory.Seconds(), 1)
+// Step takes the time since the last one, and the bytes that did not yield meanwhile, either way: those with
+// this peer, and with all. It returns each path's rate.
+func (b *Budget) Step(elapsed time.Duration, others, feed int64, paths []Path) []uint32 {
+	weight := min(elapsed.Seconds()/othersMemory.Seconds(), 1)
+	b.others += (float64(others)/elapsed.Seconds() - b.others) * weight
+	b.feed += (float64(feed)/elapsed.Seconds() - b.feed) * weight
 	b.unheard += elapsed
 	all := join(paths)
 	if !all.Waiting && b.unheard >= Memory {
 		*b = Budget{}
 	} else if all.Arrived > 0 { // or else the round trip is an old one
-		b.adjust(all)
+		if b.contest.note(all, b.unheard, b.feed) {
+			b.rate, b.resumed = 0, 0
+		} else {
+			b.adjust(all)
+		}
 		b.unheard = 0
 	}
 	rates := make([]uint32, len(paths))
@@ -110,12 +121,16 @@ func (b *Budget) adjust(p Path) {
 	goal := max(fair, leastRate, owed*b.held.Seconds()/patience.Seconds())
 	// A distant peer tells of a step only after a round trip, and a slow connection only with each packet.
 	steps := min(b.unheard.Seconds()/max(p.Shortest, Interval).Seconds(), mostSteps)
+	if p.queue() <= 0 {
+		b.rate, b.resumed = max(b.rate, b.resumed), 0
+	}
 	switch {
 	case p.queue() > 0 && (b.rate == 0 || goal < b.rate):
 		from := cmp.Or(b.rate, Unlimited)
 		if p.Waiting || b.rate == 0 { // it may be far above what the link takes
 			from = min(from, 2*float64(p.Arrived)/Interval.Seconds())
 		}
+		b.resumed = cmp.Or(b.resumed, from) * math.Pow(lastingFall, min(steps, 1))
 		b.rate = max(goal, from*math.Pow(fall, min(steps, 1)))
 	case !p.Waiting: // a rate that is not used proves nothing
 	case p.queue()+2*p.Jitter > 0:

@@ -19,9 +19,13 @@ const (
 type link struct {
 	capacity, feed   float64
 	distance, jitter time.Duration
-	senders          []*sender
-	queued           float64
-	random           *rand.Rand
+	// The link stands still for this part of the time, for 5 to 35 ms at once, as when its machine lacks a core.
+	stalled float64
+	stall   time.Duration // what is left of one
+	foreign time.Duration // a queue that is not on the way of the senders' bytes
+	senders []*sender
+	queued  float64
+	random  *rand.Rand
 }
 
 // sender always has more to send, on one connection for each weight. With no limit, each sends at the link's own speed.
@@ -57,9 +61,16 @@ func (l *link) run(span time.Duration) (late, rate float64) {
 				offered += min(float64(r), l.capacity)
 			}
 		}
-		unbounded := max(l.queued+(offered-l.capacity)/1000, 0)
+		carried := l.capacity
+		if l.stall = max(l.stall-ms, 0); l.stall == 0 && l.stalled > 0 && l.random.Float64() < l.stalled/(1-l.stalled)/20 {
+			l.stall = 5*ms + time.Duration(l.random.IntN(31))*ms
+		}
+		if l.stall > 0 {
+			carried = 0
+		}
+		unbounded := max(l.queued+(offered-carried)/1000, 0)
 		l.queued = min(unbounded, l.capacity/20)
-		passes, queue := 1-(unbounded-l.queued)*1000/offered, time.Duration(l.queued/l.capacity*float64(time.Second))
+		passes, queue := 1-(unbounded-l.queued)*1000/offered, time.Duration(l.queued/l.capacity*float64(time.Second))+l.stall
 		if passes < 1 {
 			late += ms.Seconds() / span.Seconds()
 		}
@@ -68,11 +79,15 @@ func (l *link) run(span time.Duration) (late, rate float64) {
 				bytes := min(float64(s.rates[i]), l.capacity) * passes / 1000
 				s.got[i], rate = s.got[i]+bytes/span.Seconds(), rate+bytes/span.Seconds()
 				for s.unacked[i] += bytes; s.unacked[i] >= ackBytes; s.unacked[i] -= ackBytes {
-					acknowledge(&s.paths[i], l.distance+queue+time.Duration(l.random.Float64()*float64(l.jitter)))
+					acknowledge(&s.paths[i], l.distance+l.foreign+queue+time.Duration(l.random.Float64()*float64(l.jitter)))
 				}
 			}
+			if (now+ms)%TruceEvery == 0 {
+				s.Truce()
+			}
 			if (now+time.Duration(3*n)*ms)%Interval == 0 {
-				s.rates = s.Step(Interval, int64(l.feed*Interval.Seconds())/int64(len(l.senders)), s.paths)
+				feed := int64(l.feed * Interval.Seconds())
+				s.rates = s.Step(Interval, feed/int64(len(l.senders)), feed, s.paths)
 				for i := range s.paths {
 					s.paths[i].Arrived = 0
 				}
@@ -117,7 +132,7 @@ func TestSendersTakeWhatTheFeedLeavesAndKeepTheQueueShort(t *testing.T) {
 				l.run(time.Second)
 				late, rate := l.run(5 * time.Second)
 				require.Less(t, late, .05, "%d senders, %v of %v", count, used, capacity)
-				require.Greater(t, rate, .6*(capacity-l.feed), "%d senders, %v of %v", count, used, capacity)
+				require.Greater(t, rate, .9*(capacity-l.feed), "%d senders, %v of %v", count, used, capacity)
 			}
 		}
 	}
@@ -177,7 +192,38 @@ func TestARateRecoversSoonWhereThePacketsAreLarge(t *testing.T) {
 	var took time.Duration
 	for rate < 50*mb {
 		gap := max(time.Duration(packets/rate*float64(time.Second)), Interval)
-		rate, took = float64(b.Step(gap, 0, []Path{{Weight: 1, Arrived: packets, Waiting: true, Trip: ms / 10, Shortest: ms / 10}})[0]), took+gap
+		rate, took = float64(b.Step(gap, 0, 0, []Path{{Weight: 1, Arrived: packets, Waiting: true, Trip: ms / 10, Shortest: ms / 10}})[0]), took+gap
 	}
 	require.Less(t, took, 3*time.Second)
+}
+
+func TestAQueueThatHoldsOnlyTheAcknowledgementsStopsNothing(t *testing.T) {
+	for _, queue := range []time.Duration{10 * ms, 70 * ms} {
+		l := newLink(50*mb, 2*mb, copiers(3)...).shaken()
+		l.foreign = queue
+		_, rate := l.run(time.Minute)
+		require.Greater(t, rate, .85*(l.capacity-l.feed), queue)
+
+		l.foreign = 0
+		l.run(TruceEvery + time.Second)
+		late, _ := l.run(5 * time.Second)
+		require.Less(t, late, .05, "the senders yield again")
+	}
+}
+
+func TestAQueueThatTheFeedMakesIsSeldomTested(t *testing.T) {
+	l := newLink(24*mb, 24*mb, copiers(4)...).shaken()
+	l.run(time.Second)
+	_, rate := l.run(time.Minute)
+	require.Less(t, rate, l.feed/20)
+}
+
+func TestALinkThatStallsNowAndThenIsStillUsed(t *testing.T) {
+	for _, count := range []int{1, 6} {
+		l := newLink(360*mb, 150*mb, copiers(count)...).shaken()
+		l.stalled = .15
+		late, rate := l.run(20 * time.Second)
+		require.Greater(t, rate, .8*(.85*l.capacity-l.feed), count)
+		require.Less(t, late, .05, count)
+	}
 }
