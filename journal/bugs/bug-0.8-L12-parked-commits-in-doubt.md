@@ -9,10 +9,13 @@
 
 **A failed attempt.** For an account in doubt, the answer was made the rev alone where `getLatestCommit` had the lower one. A model-run check, in `y-accounts`, then had a stale status vouch for a commit from before a move, in 6 of 6 runs. That is worse than a `#sync`, so it was undone (`TestAStatusThatTrailsVouchesForNoStray`).
 
-**Trailing head.** For an account in doubt, an answer is now one call's own rev and commit. Where the status has the later rev, the relay reads an export as far as its commit, and takes that if it is later than the named one. If the export fails, the named head stands alone, and disowns the commits above it only after 90 s, as any head does. To ask again for as long as the calls disagree would have stopped an account for good at a host whose status is always a little ahead.
+**Trailing head.** For an account in doubt, an answer is now `getLatestCommit`'s own rev and commit. It disowns the commits above it only once it has lasted for 90 s, as any head does. That costs no call. A head that trails for longer is left open.
 
-It costs one `getRepo` with `since`, cut off after its commit or a megabyte, for each such answer. A sound host gives none, since its head is asked for last. A stray can still go out if both the status and the export show it. What is left open is a head that trails for over 90 s with no export to correct it, and its test expects that.
+| Also tried, or weighed | Why not |
+|---|---|
+| Where the calls disagree, take the commit at the start of an export | It mended a head that trails for good. But a model-run check (`t-losses/04`) had one stale cache serve both the status and the export, and a commit from before a move went out. To wait 90 s first would only make that rarer |
+| Disown nothing for as long as the calls disagree | An account would stand for good at a host whose `getLatestCommit` is stuck |
 
 **What remains.** An account that has moved within the week still waits for a head. Going by the code, commits in doubt that outgrow the room become a `#sync`.
 
-**Tests.** `TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing`, with trails of 5 s and 50 s, and `TestAnAccountWithNoRecordedPastLosesNoParkedCommitWhileRoomIsShort`, at the case's size. `TestAHeadThatTrailsDisownsNoFirstCommit` has 300 commits, with and without exports, and `TestCallsThatDisagreeCostAMovedAccountNoCommit` has either call off.
+**Tests.** `TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing`, with trails of 5 s and 50 s, and `TestAnAccountWithNoRecordedPastLosesNoParkedCommitWhileRoomIsShort`, at the case's size. `TestAHeadThatTrailsDisownsNoFirstCommit` has 300 commits and a trail of 80 s, and expects the bug for one with no end, and `TestCallsThatDisagreeCostAMovedAccountNoCommit` has either call off.

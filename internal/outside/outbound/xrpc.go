@@ -1,7 +1,6 @@
 package outbound
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -121,23 +120,6 @@ func (c *Client) GetRepo(ctx context.Context, host, did string, since tid.TID) (
 		return nil, fmt.Errorf("getRepo: %w", err)
 	}
 	return body, nil
-}
-
-// ExportedCommit returns the commit of an export, if that is near its start. It reads no further.
-func (c *Client) ExportedCommit(ctx context.Context, host, did string, since tid.TID) ([]byte, error) {
-	body, err := c.GetRepo(ctx, host, did, since)
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	blocks, err := car.NewReader(io.LimitReader(body, maxBlock))
-	for err == nil {
-		var block car.Block
-		if block, err = blocks.Next(); err == nil && bytes.Equal(block.Link, blocks.Root.Link()) {
-			return block.Data, nil
-		}
-	}
-	return nil, fmt.Errorf("getRepo: %w", err)
 }
 
 // Block returns one block of a repository, checked against its CID. A record's path, unless it is empty, serves for a host that has no getBlocks.

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"driftwood.example/driftwood/internal/atproto/verify"
 	"driftwood.example/driftwood/internal/cluster/model"
 	"driftwood.example/driftwood/internal/outside/outbound"
 	"driftwood.example/driftwood/internal/role/repair/policy"
@@ -64,8 +63,8 @@ func (h *host) ask(ctx context.Context, a *model.Account) (policy.Answer, error)
 	statusKnown, denied := err == nil, deniesAccount(err)
 	rev, commit, err := h.config.Outbound.LatestCommit(ctx, h.name, a.DID)
 	switch status, inactive := inactiveErrors[outbound.Refusal(err).Name]; {
-	case statusKnown && err == nil && a.Returned && rev < repo.Rev:
-		return h.settleHead(ctx, a.DID, policy.Answer{Status: repo.Status, Rev: rev, Commit: commit}), nil
+	case statusKnown && err == nil && a.Returned && rev < repo.Rev && (a.Parked > 0 || rev >= a.Head.Rev): // an old commit under the status's rev would disown those in between
+		return policy.Answer{Status: repo.Status, Rev: rev, Commit: commit}, nil
 	case statusKnown && (inactive || !isRefused(err)):
 		return policy.Answer{Status: repo.Status, Rev: max(rev, repo.Rev), Commit: commit}, err
 	case statusKnown && repo.Rev != 0:
@@ -87,16 +86,6 @@ func (h *host) ask(ctx context.Context, a *model.Account) (policy.Answer, error)
 		return policy.Answer{Status: status, Rev: rev, Commit: commit}, nil
 	}
 	return h.askListAlone(ctx, a, denied || deniesAccount(err))
-}
-
-// settleHead is for an account in doubt whose status has a later rev than its head. Either call may trail, so an export's commit decides.
-// The answer never pairs one call's commit with the other's rev, which would disown the commits in between.
-func (h *host) settleHead(ctx context.Context, did string, named policy.Answer) policy.Answer {
-	block, _ := h.config.Outbound.ExportedCommit(ctx, h.name, did, named.Rev) // without it, the named head has to last
-	if commit, err := verify.ParseCommit(block); err == nil && commit.Head.Rev > named.Rev {
-		named.Rev, named.Commit = commit.Head.Rev, commit.Head.Commit
-	}
-	return named
 }
 
 // askListAlone is for a host that refuses both calls about an account which may be active. If it has those methods, and denies only the account, its list revives none.

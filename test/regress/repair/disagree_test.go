@@ -26,6 +26,7 @@ func TestAStatusThatTrailsVouchesForNoStray(t *testing.T) {
 			stray := fork.Post()
 			if trails {
 				f.other.replace("getRepoStatus", answer(http.StatusOK, `{"did":"`+a.DID+`","active":true,"rev":"`+fork.Head.Rev.String()+`"}`))
+				f.other.replace("getRepo", answer(http.StatusOK, string(fork.Export(0))))
 			}
 			time.Sleep(2 * time.Second)
 			f.move(a, f.other)
@@ -33,6 +34,7 @@ func TestAStatusThatTrailsVouchesForNoStray(t *testing.T) {
 			f.other.stream(stray.Frame)
 			time.Sleep(15 * time.Second)
 			f.other.replace("getRepoStatus", nil)
+			f.other.replace("getRepo", nil)
 			time.Sleep(30 * time.Second)
 			for _, e := range f.feed.History().Of(a.DID, harness.Commit) {
 				require.NotEqual(t, fork.Head.Rev.String(), e.Rev, "the stray went out")

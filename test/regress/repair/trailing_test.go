@@ -31,9 +31,7 @@ func TestAHeadThatTrailsCostsAnAccountWithNoRecordedPastNothing(t *testing.T) {
 }
 
 func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
-	for name, c := range map[string]struct{ exports, heals bool }{
-		"for good": {exports: true}, "for 50 s, with no export": {heals: true}, "for good, with no export": {},
-	} {
+	for name, heals := range map[string]bool{"for 80 s": true, "for good": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "--sweep-interval", "0", "--plc-unlimited=false")
 			a := w.account("new")
@@ -42,20 +40,13 @@ func TestAHeadThatTrailsDisownsNoFirstCommit(t *testing.T) {
 			for range 300 {
 				frames = append(frames, a.write().Frame)
 			}
-			if !c.exports {
-				w.host.replace("getRepo", answer(http.StatusBadGateway, ""))
-			}
-			if c.heals {
-				time.AfterFunc(50*time.Second, func() { w.host.replace("getLatestCommit", nil) })
-			}
-			w.host.stream(frames...)
-			if lost := a.misses(301, harness.Commit); c.exports || c.heals {
-				require.NoError(t, lost)
-			} else {
-				w.host.replace("getLatestCommit", nil)
-				w.host.replace("getRepo", nil)
+			if w.host.stream(frames...); !heals {
 				testkit.OpenBug(t, "trailing head", a.misses(301, harness.Commit))
+				return
 			}
+			time.Sleep(80 * time.Second)
+			w.host.replace("getLatestCommit", nil)
+			require.NoError(t, a.misses(301, harness.Commit))
 		})
 	}
 }
@@ -83,8 +74,9 @@ func TestCallsThatDisagreeCostAMovedAccountNoCommit(t *testing.T) {
 				f.other.stream(frames...)
 				time.Sleep(5 * time.Second)
 			}
-			require.Len(t, f.feed.History().Of(a.DID, harness.Commit), had+9)
+			f.other.replace("getLatestCommit", nil)
 			require.NoError(t, a.misses(0, harness.Sync))
+			require.Len(t, f.feed.History().Of(a.DID, harness.Commit), had+9)
 		})
 	}
 }
