@@ -20,6 +20,7 @@ Beyond 1,024 accounts only the state knows of such commits. A status there has t
 
 - A timer alone, with quicker probes. They ask the sequencer, and an idle relay reads the change feed once in 100 s, so a key that came 50 s after the status was missed. Hence the lookup.
 - The state let any status on the shelf pass, as one that had come back from a recall. Now ingest also shelves one that waits for a later commit than the state's. With a first commit beyond the 1,024 and a second within them, both were lost. The status now passes only once the reader has heard of the recall.
+- A model-run check of the fix (`t-losses/01`) sent 50 MB under the unknown key behind a waiting status, and the whole host stood for the minute. A refused frame was freed only as it left its line. It is now freed where it stands, and keeps under a kilobyte (`TestLargeCommitsBehindAStatusThatWaitsDelayNoOtherAccountAndAreNotLost`).
 
 **Cost.** An inactive status is a minute late if the account's last commit does not verify, and no resync has passed that. It was up to 80 s for 220 of them among 11,000 such accounts. If it follows the commit at once beyond the 1,024, the commit's own 30 s come first. Other events cost one more comparison.
 

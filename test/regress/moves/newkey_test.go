@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"driftwood.example/driftwood/test/atptest"
 	"driftwood.example/driftwood/test/harness"
 	"driftwood.example/driftwood/test/testkit"
 )
@@ -173,4 +174,21 @@ func TestACommitWhoseKeyComesMinutesAfterItsAccountsStatusGoesOut(t *testing.T) 
 		lost = fmt.Errorf("%s is not among %v", a.sent[2], a.story())
 	}
 	testkit.OpenBug(t, "status before a late key", lost)
+}
+
+func TestLargeCommitsBehindAStatusThatWaitsDelayNoOtherAccountAndAreNotLost(t *testing.T) {
+	k := newLateKeys(t, 0, past{})
+	a, bystander := k.leavers[0], k.account("bystander", past{})
+	time.Sleep(15 * time.Second)
+	a.setStatus("deactivated")
+	a.setStatus("")
+	for i := range 100 {
+		a.send(a.Commit(atptest.Write{Path: "a.b.c/d", Record: atptest.Record(fmt.Sprint(i, strings.Repeat("x", 500_000)))}).Frame)
+	}
+	for range 20 {
+		bystander.post()
+		k.requireAsSent(10*time.Second, bystander)
+	}
+	k.showKeys()
+	k.requireAllAsSent()
 }

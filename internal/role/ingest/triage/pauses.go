@@ -31,3 +31,15 @@ func (l *line) awaitsKey(now time.Time) (lookup time.Time, waits bool) {
 	looked := l.stall != nil && !l.stall.looked.Before(lookup)
 	return lookup, !keyIsInUse && !looked && now.Sub(lookup) < patience
 }
+
+// tendPause frees the frames that are refused behind such a status, which would otherwise pause its host.
+func (c *Core) tendPause(l *line, lookup, now time.Time) {
+	for _, it := range l.items {
+		if it.isRefused() {
+			c.strip(it)
+		}
+	}
+	if !now.Before(lookup) {
+		c.owe(l, lookup, now)
+	}
+}

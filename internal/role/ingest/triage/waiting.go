@@ -194,8 +194,8 @@ func (c *Core) setAside(l *line, now time.Time) {
 	st, gone := l.stall, l.gone()
 	blocked, unanswered := gone != nil && gone.due, l.unsure() > 0 && !st.unanswered.IsZero()
 	lookup, awaitsKey := l.awaitsKey(now)
-	if awaitsKey && !now.Before(lookup) {
-		c.owe(l, lookup, now)
+	if awaitsKey {
+		c.tendPause(l, lookup, now)
 	}
 	if !blocked && !unanswered && !awaitsKey && (!st.denied || l.mismatched == 0) {
 		return
