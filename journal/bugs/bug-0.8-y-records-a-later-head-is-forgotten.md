@@ -21,10 +21,15 @@ The same check showed two more ways, on real processes. Release 0.8 has neither.
 | Only the host's stream was down. After about 25 s the deleted record was served (4 of 4) | A recall for a host with no stream asked it nothing | It asks for the head first, as a recall after a failed export does. That includes a host that rests, and none that is banned or removed |
 | 0.8 had heard of the later head, the host went offline, and the relay was upgraded (03, 3 of 3) | 0.8 records no such answer, and an account with no question counted as tracked | The state keeps the seq of its step to version 9. A debt from before it is not tracked, so only the host can vouch for it |
 
-**What failed.** To let every debtor wait for its own calls. At a host whose calls hang, they queue for eight slots, and none of 60 accounts had its records after 90 s. One timeout now stands for all of a host's debtors for a minute, unless another call is answered.
+**What failed.**
 
-**Cost.** One or two calls for each account that returns at a host with no stream, and up to a timeout of 20 s if they hang. An account that was owed at the upgrade, at a host that is gone, stays in `lacking` as under 0.8.
+- To let every debtor wait for its own calls. At a host whose calls hang, they queue for eight slots, and none of 60 accounts had its records after 90 s.
+- To let one timeout stand for all of a host's debtors for a minute. A model-run check (`t-losses/02`) had a proxy answer 504 after 15 s, or 503 with an hour's `Retry-After`. Neither is a timeout, and the records stayed away. And one account's timeout left the others unasked.
+
+Now the whole question has 25 s, and waits for no slot. A pause that comes with a server error is no answer, while one for a rate limit puts the recall off. Only 16 slow failures in a row stand for the host's other debtors, for a minute.
+
+**Cost.** One or two calls for each account that returns at a host with no stream, 32 at once at most, and up to 25 s if they fail slowly. An account that was owed at the upgrade, at a host that is gone, stays in `lacking` as under 0.8.
 
 **Left open:** a host that answers nothing cannot show a write. That is the price of [serving kept rows without it](bug-0.8-kept-06-a-takedown-needs-the-host-to-be-undone.md). `TestARecordThatIsDeletedUnseenStaysAwayThoughItsHostIsGone` expects it.
 
-**Tests.** `TestAHostWithNoStreamIsAskedBeforeKeptRowsComeBack`, `TestAPauseThatEndsAsTheStreamBreaksBringsNoDeletedRecordBack`, `TestAHostWhoseCallsHangDelaysKeptRowsOnlyOnce`, and in `test/upgrade` `TestNoKeptRowComesBackOnceTheHostHasNamedALaterHeadToTheEighthRelease`.
+**Tests.** `TestAHostWithNoStreamIsAskedBeforeKeptRowsComeBack`, `TestAPauseThatEndsAsTheStreamBreaksBringsNoDeletedRecordBack`, `TestTakedownsAreUndoneHoweverADownHostFails`, `TestCallsThatHangForOneAccountBringNoOthersDeletedRecordBack`, `TestAHostThatLimitsItsCallsIsAskedLaterBeforeKeptRowsComeBack`, and in `test/upgrade` `TestNoKeptRowComesBackOnceTheHostHasNamedALaterHeadToTheEighthRelease`.

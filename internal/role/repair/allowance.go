@@ -26,7 +26,7 @@ func (g *gate) noteAllowance(a outbound.Allowance) {
 		g.spareTime = reset
 	}
 	if a.Left <= min(2*hostCalls, a.Limit/reservedPart) && reset.After(g.openTime) {
-		g.openTime = reset
+		g.openTime, g.isDown = reset, false
 	}
 }
 

@@ -94,7 +94,7 @@ func (r *Repairer) FetchRecords(ctx context.Context, id model.HostID, debtor *co
 	if err == nil && debtor.Kept {
 		searched, err = r.salvage(ctx, debtor.DID, list)
 	}
-	if err != nil && debtor.Returned && debtor.Patched < model.SomeExported && h.standsStill(ctx, debtor, h.headOrRev(ctx, debtor.DID)) {
+	if err != nil && debtor.Returned && debtor.Patched < model.SomeExported && h.standsStill(ctx, debtor, h.headOrRev(ctx, debtor.DID, h.call)) {
 		err = fmt.Errorf("%w; %w", err, entries.ErrUnchanged)
 	}
 	if err != nil {
@@ -132,21 +132,13 @@ func (r *Repairer) salvage(ctx context.Context, did string, list *export.List) (
 	return unread == nil || list.Missing == 0, nil
 }
 
-// latest gives zeros if the host names no head.
-func (h *host) latest(ctx context.Context, did string) (rev tid.TID, commit cid.CID) {
-	if h.call(ctx, firstTry, func(ctx context.Context) (err error) {
-		rev, commit, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
-		return err
-	}) != nil {
-		return 0, cid.CID{}
-	}
-	return rev, commit
-}
-
 // names reports whether the host gives a commit as an account's head.
 func (h *host) names(ctx context.Context, did string, commit cid.CID) bool {
-	_, named := h.latest(ctx, did)
-	return named == commit
+	var named cid.CID
+	return h.call(ctx, firstTry, func(ctx context.Context) (err error) {
+		_, named, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
+		return err
+	}) == nil && named == commit
 }
 
 // recordAhead bars a recall of kept rows until the feed has reached a rev that the host has shown.

@@ -18,9 +18,6 @@ import (
 // mostHostPause is the longest pause after a host fails, unless it asks for more.
 const mostHostPause = 30 * time.Second
 
-// hangMemory is how long a timeout stands for the requests that are not made.
-const hangMemory = time.Minute
-
 // attempt says whether a request is for something that has failed before.
 type attempt bool
 
@@ -29,14 +26,15 @@ const firstTry, retry attempt = false, true
 // gate paces one kind of request to one host. A host that asks for a pause gets it. One that merely
 // fails may do so for only some accounts, so then just the retries wait, and hold no slot meanwhile.
 type gate struct {
-	slots *semaphore.Weighted
+	slots   *semaphore.Weighted
+	silence silence
 
 	mu                  sync.Mutex
 	failing             policy.Spell
 	openTime, retryTime time.Time
 	spareTime           time.Time // see allowance.go
 	unanswered          bool      // the last request
-	timedOut            time.Time // when that did, if it did
+	isDown              bool      // the last pause was asked for with a server error, and so is no limit on requests
 }
 
 func newGate(slots int64) *gate { return &gate{slots: semaphore.NewWeighted(slots)} }
@@ -94,20 +92,16 @@ func (g *gate) isFailing() bool {
 	return g.unanswered || time.Now().Before(g.openTime)
 }
 
-func (g *gate) hangs() bool {
+// isLimited reports a pause that a host has asked for which is up.
+func (g *gate) isLimited() bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Since(g.timedOut) < hangMemory
+	return !g.isDown && time.Now().Before(g.openTime)
 }
 
 func (g *gate) note(err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if failure, ok := errors.AsType[net.Error](err); ok && failure.Timeout() {
-		g.timedOut = time.Now()
-	} else if !errors.Is(err, context.Canceled) {
-		g.timedOut = time.Time{}
-	}
 	g.unanswered = isHostTrouble(err) || errors.Is(err, context.DeadlineExceeded)
 	if !isHostTrouble(err) {
 		g.failing = policy.Spell{}
@@ -118,6 +112,7 @@ func (g *gate) note(err error) {
 	g.retryTime = now.Add(pause)
 	if asked := outbound.RetryAfter(err); asked > 0 {
 		g.openTime = now.Add(max(g.openTime.Sub(now), asked, pause))
+		g.isDown = outbound.Refusal(err).Status != http.StatusTooManyRequests
 	}
 }
 

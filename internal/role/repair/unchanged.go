@@ -2,16 +2,51 @@ package repair
 
 import (
 	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"driftwood.example/driftwood/internal/cluster/control"
 	"driftwood.example/driftwood/internal/cluster/model"
-	"driftwood.example/driftwood/internal/system/wait"
 )
 
 // This file asks whether an account has changed since its records were kept.
 
-// AskOffline is an entries.Ask. It calls no host that is banned or removed.
-// One whose calls time out counts as silent for all its debtors, each of which would wait as long.
+const (
+	// offlinePatience bounds the question to a host that has no stream, however its calls fail.
+	offlinePatience = callTimeout + 5*time.Second
+	// Once so many in a row have been slow and fruitless, the host counts as silent for a while. Each of its debtors would wait as long.
+	slowQuestions, slowQuestion, silenceLasts = 16, 5 * time.Second, time.Minute
+)
+
+// silence is a run of such questions. It is safe for concurrent use.
+type silence struct {
+	mu    sync.Mutex
+	count int
+	last  time.Time
+}
+
+func (s *silence) holds(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.last) >= silenceLasts {
+		s.count = 0
+	}
+	return s.count >= slowQuestions
+}
+
+func (s *silence) note(answered bool, began, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if answered {
+		s.count = 0
+	} else if now.Sub(began) >= slowQuestion {
+		s.count, s.last = s.count+1, now
+	}
+}
+
+// AskOffline is an entries.Ask. It calls no host that is banned or removed. One that only limits our calls is asked again later.
 func (r *Repairer) AskOffline(ctx context.Context, id model.HostID, debtor *control.Debtor) bool {
 	h, done := r.borrow(id)
 	if h == nil {
@@ -19,25 +54,28 @@ func (r *Repairer) AskOffline(ctx context.Context, id model.HostID, debtor *cont
 	}
 	defer done()
 	var named model.Head
-	if !h.calls.hangs() {
-		asking, stop := context.WithCancel(ctx)
-		go func() {
-			for wait.Sleep(asking, mostRest) && !h.calls.hangs() {
-			}
-			stop()
-		}()
-		named = h.headOrRev(asking, debtor.DID)
-		stop()
+	if began := time.Now(); !h.calls.silence.holds(began) && h.calls.closedFor(firstTry) < offlinePatience {
+		asking, stop := context.WithTimeout(ctx, offlinePatience)
+		defer stop()
+		// The sender bounds these calls, so none waits for a slot behind others that hang.
+		unbounded := semaphore.NewWeighted(2)
+		named = h.headOrRev(asking, debtor.DID, func(ctx context.Context, try attempt, request func(context.Context) error) error {
+			return h.callBy(ctx, unbounded, unbounded, try, request)
+		})
+		h.calls.silence.note(named.Rev != 0, began, time.Now())
 	}
-	return h.standsStill(ctx, debtor, named)
+	return (named.Rev != 0 || !h.calls.isLimited()) && h.standsStill(ctx, debtor, named)
 }
 
 // headOrRev is zero if the host gives neither.
-func (h *host) headOrRev(ctx context.Context, did string) (named model.Head) {
-	if named.Rev, named.Commit = h.latest(ctx, did); named.Rev == 0 {
-		_ = h.call(ctx, firstTry, func(ctx context.Context) error {
+func (h *host) headOrRev(ctx context.Context, did string, call func(context.Context, attempt, func(context.Context) error) error) (named model.Head) {
+	if call(ctx, firstTry, func(ctx context.Context) (err error) {
+		named.Rev, named.Commit, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
+		return err
+	}) != nil {
+		_ = call(ctx, firstTry, func(ctx context.Context) error {
 			repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
-			named.Rev = repo.Rev
+			named = model.Head{Rev: repo.Rev}
 			return err
 		})
 	}
