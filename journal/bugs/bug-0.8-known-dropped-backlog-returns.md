@@ -29,6 +29,8 @@
 - The backlog has a first seq too. What lies before it was never dropped, and a stream that begins anew spends its first seqs there. Backlogs within 72 hours of each other are joined.
 - The row keeps the marks of the event before the backlog, and of the host's oldest one. A claim for another event at either seq ends the rule.
 
+**What failed.** A model-run check of the fix (`t-losses/05`) found the mark before the backlog wrong in two ways. After a takedown it had no digest, so the takedown now keeps it. And if the host had reset its stream during its ban, the mark was the old stream's: the dropped stream belied it, and all 30 dropped events went out. The drop now asks the host for that event, which costs one more connection. `TestANewStreamEndsTheDropOfATakedownAsThatOfABan` and `TestADroppedBacklogStaysOutWhateverCameBeforeIt` have both.
+
 **Not built.** A lowest date. It would help only if the clock fell back by more than the backlog lasted.
 
 **Left open:** a stream that shows neither mark changed, and whose new events have the backlog's seqs and dates. The relay has not read the backlog, so it sees just what it would see of the dropped events. That includes the check's variant in which the new stream begins at seq 16 of 41. A refusal or a `#sync` at a mark shows nothing, and other accounts' events may be judged before the one at the mark.

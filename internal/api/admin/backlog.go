@@ -61,23 +61,28 @@ func drop(c *web.Call, host *control.HostInfo, through backlogEnd, soFar bool) {
 	if !c.OK() {
 		return
 	}
+	oldest, last := eventAfter(c, host.Name, 0, through.Cursor), host.Landmarks.Marks.LastRead(host.Position)
+	shown := oldest
+	if 0 < oldest.Seq && oldest.Seq < last.Seq && last.Seq < through.Cursor && last.Digest != 0 {
+		shown = eventAfter(c, host.Name, last.Seq-1, through.Cursor)
+	}
 	web.Ask(c, control.DropThrough, control.Drop{
 		Host: host.Name, From: host.Position, Through: through.Cursor, Digest: through.Digest, Micros: through.micros, SoFar: soFar,
-		Oldest: oldestEvent(c, host.Name, through.Cursor),
+		Oldest: oldest, Reset: shown.Seq == last.Seq && last.Digest != 0 && shown != last,
 	})
 }
 
-// oldestEvent tells the host's stream from a later one without a look at the backlog. A host that does not answer gives none.
-func oldestEvent(c *web.Call, host string, through int64) (oldest model.Mark) {
+// eventAfter tells the host's stream from another without a look at the backlog. A host that does not answer gives none.
+func eventAfter(c *web.Call, host string, cursor, through int64) (first model.Mark) {
 	ctx, cancel := context.WithTimeout(c.Context(), oldestTime)
 	defer cancel()
-	_ = c.Outbound.Glance(ctx, host, 0, outbound.Look{First: oldestTime, Then: oldestTime, Grow: outbound.Allocate}, func(ev *event.Event) bool {
-		if 0 < ev.Seq && ev.Seq <= through {
-			oldest = stream.MarkOf(ev)
+	_ = c.Outbound.Glance(ctx, host, cursor, outbound.Look{First: oldestTime, Then: oldestTime, Grow: outbound.Allocate}, func(ev *event.Event) bool {
+		if cursor < ev.Seq && ev.Seq <= through {
+			first = stream.MarkOf(ev)
 		}
-		return ev.Seq <= 0
+		return ev.Seq <= cursor
 	})
-	return oldest
+	return first
 }
 
 // backlogEnd has the time on the newest event that the host has shown, or 0.

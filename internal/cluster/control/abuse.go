@@ -25,6 +25,8 @@ type Drop struct {
 	Oldest model.Mark `cbor:",omitzero"`
 	// Micros is the time on the newest event that the host has shown, if there is one. It needs Version9.
 	Micros int64 `cbor:",omitempty"`
+	// Reset says that the host has another event where the last one was read, so all of its stream is the backlog. It needs Version9.
+	Reset bool `cbor:",omitempty"`
 }
 
 // HostTakedown asks for the page after a DID. Undo restores the accounts, and lifts the ban with the last page.

@@ -52,6 +52,16 @@ type Floor struct {
 	End Mark `cbor:"2,keyasint,omitzero"`
 	// Oldest is the event with which the host answered cursor 0 at the drop, if it did.
 	Oldest Mark `cbor:"3,keyasint,omitzero"`
+	// Before is the last event that was read, while a takedown leaves the host with no cursor. It needs Version9.
+	Before Mark `cbor:"4,keyasint,omitzero"`
+}
+
+// LastRead is the event after which a backlog begins, for a host at a position.
+func (m *Marks) LastRead(at StreamPosition) Mark {
+	if at.Cursor <= 0 {
+		return m.Floor.Before
+	}
+	return at.Mark()
 }
 
 // FloorAt is the floor of a backlog that ends at a position.

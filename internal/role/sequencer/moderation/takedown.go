@@ -97,7 +97,7 @@ func (l *Leader) changeTakedowns(ctx context.Context, r *control.HostTakedown, d
 // DropThrough answers control.DropThrough.
 func (l *Leader) DropThrough(ctx context.Context, r *control.Drop) (*control.None, error) {
 	if !l.State.Summary().View.Reached(model.Version9) {
-		r.Micros = 0
+		r.Micros, r.Reset = 0, false
 	}
 	_, err := l.Commit(ctx, &state.Command{Drop: r})
 	return new(control.None), err

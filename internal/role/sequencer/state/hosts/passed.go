@@ -23,14 +23,14 @@ func (m *Machine) notePassed(h *Row, d *control.Drop) {
 	if d.Micros == 0 || !m.Reached(model.Version9) {
 		return
 	}
-	p := &passed{Through: d.Through, Micros: min(d.Micros, m.At.UnixMicro()), Until: m.Totals.Now + model.ReplayWindow, After: h.Position.Mark(), Oldest: d.Oldest}
-	if h.Position.Dropped() { // by a takedown
-		p.After = h.Claimed.Mark()
+	p := &passed{Through: d.Through, Micros: min(d.Micros, m.At.UnixMicro()), Until: m.Totals.Now + model.ReplayWindow, Oldest: d.Oldest}
+	if !d.Reset {
+		p.After = h.landmarks.Marks.LastRead(h.Position)
 	}
 	if earlier := h.Passed; earlier != nil && m.Totals.Now < earlier.Until && earlier.After.Seq < p.After.Seq {
 		p.After = earlier.After
 	}
-	if p.After.Seq <= 0 || p.After.Seq >= p.Through {
+	if p.After.Seq >= p.Through {
 		p.After = model.Mark{}
 	}
 	h.Passed = p
