@@ -147,7 +147,7 @@ func newEdge(config Config, stores assemble.Stores, tuning tuning) *Edge {
 	demand := new(share.Demand)
 	borrower := &share.Borrower{
 		Demand: demand, Self: config.Self, Net: config.Net, View: config.Control.View, Leader: config.Control.Leader, Patience: tuning.sourcePatience, Asked: e.metrics.asked,
-		CoreWaits: tuning.CoreWaits,
+		CoreWaits: func() time.Duration { return tuning.CoreWaits() + work.Waited(work.Verify) },
 	}
 	e.cache = cache.New(cache.Config{
 		Assembler: assembler, Origin: config.Origin, Bytes: cacheBytes, Files: e.files, DiskRate: limit, Log: config.Log, Rendered: e.metrics.rendered, Borrow: borrower.Borrow,
