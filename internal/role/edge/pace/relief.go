@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"time"
 
 	"driftwood.example/driftwood/internal/system/backoff"
@@ -22,6 +23,9 @@ var bars = backoff.Doubling{First: time.Second, Most: time.Minute}
 
 // Shortage finds that an edge lacks cores: its writes to live consumers have had a line for nearly all of a period. The zero value is ready.
 type Shortage struct {
+	// Part, if set, is a smaller part of a period that counts.
+	Part float64
+
 	began  time.Time     // the period
 	waited time.Duration // before that
 	until  time.Time
@@ -30,7 +34,7 @@ type Shortage struct {
 // Observe takes for how long there has ever been such a line, and reports whether the cores are short.
 func (s *Shortage) Observe(now time.Time, waited time.Duration) bool {
 	if elapsed := now.Sub(s.began); elapsed >= reliefPeriod {
-		if waited-s.waited > elapsed/10*9 {
+		if waited-s.waited > time.Duration(cmp.Or(s.Part, 0.9)*float64(elapsed)) {
 			s.until = now.Add(shortageLasts)
 		}
 		s.began, s.waited = now, waited

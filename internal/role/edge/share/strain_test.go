@@ -30,5 +30,5 @@ func TestWhileANodeIsFullOnlyEdgesThatLackCoresBorrowAndNoneFromIt(t *testing.T)
 	require.InDelta(t, 400, borrowed(0), 50)
 	view.Shares = model.Shares{3: 0.5}
 	require.Zero(t, borrowed(time.Millisecond))
-	require.InDelta(t, 300, borrowed(10*time.Millisecond), 50)
+	require.InDelta(t, 300, borrowed(3*time.Millisecond), 50)
 }
