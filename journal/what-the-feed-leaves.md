@@ -11,7 +11,7 @@ A call that can wait has a purpose (`rpc.For`), and takes one of three connectio
 | Weight | Purposes |
 |---|---|
 | 8 | History, and a file's last copy |
-| 3 | The reads for a segment or kept file, the copies of a new one, backups, a voter's snapshot and missed entries |
+| 3 | The reads for a segment or kept file, the copies of a new one, backups, a voter's snapshot |
 | 1 | Other copies |
 
 Each node has one budget for what it sends a peer on those (`rpc/spare`). Every 20 ms it reads the kernel's round trip, and sets the kernel's pacing rate.
@@ -51,6 +51,7 @@ The snapshot's own pace stays (`consensus/parcel`). It guards both disks, which 
 - **A least rate that grew in one minute.** With `--duplex` and a starved leader, upkeep took a tenth of links that were full, and the p99 was 12 s.
 - **A minute to make a segment again.** In that run the oldest event in no segment came to be 101 s old, though later segments were written.
 - **Falls that lasted.** On nine real machines, whose links stall when their cores are withheld, segments fell behind with the links half used. That the budget did this is inferred: in the model, a link that stalls for 15% of the time gave one sender 14 to 25% of its spare. To fall only for a queue that had stood for 90 ms gave 39 to 43%, and lost more packets. To undo most of a fall gave 80 to 93%.
+- **A voter's missed entries yielded too,** on a stream of their own. On nine machines a voter with 60% of its time withheld got 4 MB/s where the log grew by 5.3. A cut then needed it, and the feed stood for 40 s. It may have been held by its own applying instead: its cores were busiest in the cut, and it took only 6 to 14 MB/s once the load had gone. But a voter's log is what the next fault needs, so the stream was deleted.
 - **A connection that is dialled over a full link** takes the queue for distance. The shortest round trip is now that of all connections to the peer. This was found by reading.
 
 ## The rig
@@ -81,6 +82,7 @@ KB a commit, over both ends of all links.
 
 - In the model the senders use over 90% of what the feed leaves of a steady link. Of one that stalls for 30% of the time, they may use as little as a third.
 - Between senders, weights count only on a link that is nearly full. Otherwise they get about equal parts.
+- A route that grows to over twice its length looks like a queue for the kernel's five minutes. A test ends that at once if a transfer outdoes the node's feed, and otherwise it does not.
 - A link that drops packets with no queue, as a policer does, shows nothing. Nor does a queue that is shorter than a far peer's distance. Both are left to TCP, as before.
 - Distance and jitter were tried only in the model, since this machine has no `netem`. On a link of 100 MB/s that bulk alone fills, it had 97.7 and 98.2 MB/s, against 98.4 and 97.5 with no purpose.
 - On loopback, seven patterns of reads had the same rate with a purpose and without, within 9%, two of them on full cores. A lone node has no connections. A node has up to two more for each peer, either way, while they are in use.

@@ -6,7 +6,7 @@
 
 **Cause.** Until a member answers a probe, Raft sends it again at each heartbeat, with up to 1 MB of entries. That is 25 MB/s for each member, on a link that was already too full to bring the answer. Up to 32 MB waited for each, and were read from the disk and encoded twice all at once.
 
-**Fix.** A probe that is repeated has no entries (`core/behind.go`). A link reads and encodes 1 MB at a time, and at most 8 MB wait for it, mostly as entries that the log holds anyway. At version 9, a member that is far behind gets its entries in [what the feed leaves](../what-the-feed-leaves.md).
+**Fix.** A probe that is repeated has no entries (`core/behind.go`). A link reads and encodes 1 MB at a time, and at most 8 MB wait for it, mostly as entries that the log holds anyway.
 
 One budget for all members was weighed. A member that is stuck could then take it all from those that commit.
 

@@ -6,7 +6,7 @@
 
 **Cause.** [The budget](../what-the-feed-leaves.md) goes by the round trip, which has the queue that holds only the acknowledgements. To yield shortened it by nothing. A queue of downloads on the sender's own side is the same kind, and the least rate was a part of the feed, which was small.
 
-**Fix.** A queue that outlasts the yielding is tested (`rpc/spare/contest.go`): the sender has no limit for 0.6 s. If it then gets more through than the node's whole feed, the feed is not what fills the link, and it goes on so. Every 30 s by the wall clock all senders yield again together, or they would keep each other's queue for good. A test waits a second for each MB/s of the feed, and twice as long after each failure.
+**Fix.** A queue that outlasts the yielding is tested (`rpc/spare/contest.go`): the sender has no limit for 0.6 s. If it then gets more through than the node's whole feed, the feed is not what fills the link, and it goes on so. Every 30 s by the wall clock all senders yield again together, or they would keep each other's queue for good. A test waits a second for each MB/s of the feed, up to 15, and twice as long after each failure.
 
 One-way delays were weighed. They need a time without a queue, and clocks that do not drift, and would not help against downloads. So was a rise for as long as no packet is lost, which cannot tell downloads from the feed either.
 

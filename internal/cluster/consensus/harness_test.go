@@ -234,7 +234,6 @@ func (m *member) start(config consensus.Config) *member {
 		}
 	}
 	config.Self, config.Machine, config.Retention = m.Member, m.machine, m.retention
-	config.MayCatchUp = func() bool { return true }
 	config.Log = slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("node", int(m.ID))
 	if config.Dir == "" {
 		config.Dir, config.FS = "/raft", errorfs.Wrap(m.disk.fs, errorfs.InjectorFunc(m.inject))

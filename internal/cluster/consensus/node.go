@@ -66,8 +66,6 @@ type Config struct {
 	Register Register
 	// KeepMemo, if set, stores a memo where only the next run on this machine finds it.
 	KeepMemo func(Memo)
-	// MayCatchUp, if set, reports whether every member takes the entries that it has missed on a stream of their own.
-	MayCatchUp func() bool
 	// Bootstrap starts a new group with Self as its only voter, if the log is
 	// empty. Without it an empty node waits to be added.
 	Bootstrap bool
@@ -85,17 +83,16 @@ type Config struct {
 
 // Node is one member of a group. It is safe for concurrent use.
 type Node struct {
-	replica    *Replica
-	core       *core.Core
-	log        *slog.Logger
-	net        *rpc.Network
-	links      *links
-	process    incarnation.Process
-	register   Register
-	keepMemo   func(Memo) // nil if there is no place for one
-	mayCatchUp func() bool
-	stopped    chan struct{}
-	status     atomic.Pointer[Status]
+	replica  *Replica
+	core     *core.Core
+	log      *slog.Logger
+	net      *rpc.Network
+	links    *links
+	process  incarnation.Process
+	register Register
+	keepMemo func(Memo) // nil if there is no place for one
+	stopped  chan struct{}
+	status   atomic.Pointer[Status]
 	// cramped is when a snapshot last found no room, unless one has since.
 	cramped atomic.Pointer[time.Time]
 
@@ -133,7 +130,7 @@ func Open(config Config) (*Node, error) {
 		events: wait.NewQueue[func()](), proposals: wait.NewQueue[*Proposal](), writes: wait.NewQueue[core.Change](),
 		tasks: wait.NewQueue[core.Task](), syncs: wait.NewQueue[struct{}](), terms: make(chan *Term, 1),
 	}
-	n.keepMemo, n.mayCatchUp = config.KeepMemo, config.MayCatchUp
+	n.keepMemo = config.KeepMemo
 	n.snapshots.sending, n.snapshots.turn = map[model.NodeID]context.CancelFunc{}, make(chan struct{}, 1)
 	n.arrivals.lapTime, n.arrivals.inquired = cmp.Or(config.LapTime, defaultLapTime), time.Now()
 	n.status.Store(new(n.core.Status()))
@@ -147,7 +144,6 @@ func (n *Node) Run(ctx context.Context) error {
 	n.links = &links{ctx: ctx, node: n, open: map[route]*peerStream{}}
 	messageStream(rpc.Control).Handle(n.net, n.receiveMessages)
 	messageStream(rpc.Live).Handle(n.net, n.receiveMessages)
-	catchUpStream.Handle(n.net, n.receiveCatchUp)
 	snapshotStream.Handle(n.net, n.receiveStream)
 	inquiryCall.Handle(n.net, n.answerInquiry)
 	fileStream.Handle(n.net, n.sendFile)

@@ -44,7 +44,7 @@ func messageStream(lane rpc.Lane) rpc.Stream[[]packet, struct{}] {
 	return rpc.Stream[[]packet, struct{}]{Name: fmt.Sprint("consensus.Messages", lane), Lane: lane}
 }
 
-// laneOf keeps entries from delaying heartbeats and votes.
+// laneOf keeps entries from delaying heartbeats and votes. Those for a member that is behind do not yield either: the next fault may need it.
 func laneOf(e core.Envelope) rpc.Lane {
 	if kind := e.Raft.GetType(); kind == pb.MsgApp || kind == pb.MsgAppResp {
 		return rpc.Live
@@ -60,37 +60,33 @@ func weigh(e core.Envelope) int64 {
 	return int64(bytes)
 }
 
-func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) (err error) {
-	for err == nil {
-		err = n.receiveNext(ctx, pipe)
-	}
-	return err
-}
-
-// receiveNext returns once the loop has taken the envelopes in.
-func (n *Node) receiveNext(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
-	packets, err := pipe.Recv()
-	if err != nil {
-		return err
-	}
-	*packets = slices.DeleteFunc(*packets, n.fromReplaced)
-	envelopes := make([]core.Envelope, len(*packets))
-	for i, p := range *packets {
-		envelopes[i] = p.Envelope
-		if p.Raft != nil {
-			envelopes[i].Raft = new(pb.Message)
-			if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
-				return err
+// receiveMessages reads no more until the loop has taken in the last.
+func (n *Node) receiveMessages(ctx context.Context, pipe *rpc.Pipe[struct{}, []packet]) error {
+	for {
+		packets, err := pipe.Recv()
+		if err != nil {
+			return err
+		}
+		*packets = slices.DeleteFunc(*packets, n.fromReplaced)
+		envelopes := make([]core.Envelope, len(*packets))
+		for i, p := range *packets {
+			envelopes[i] = p.Envelope
+			if p.Raft != nil {
+				envelopes[i].Raft = new(pb.Message)
+				if err := proto.Unmarshal(p.Raft, envelopes[i].Raft); err != nil {
+					return err
+				}
 			}
 		}
-	}
-	_, err = ask(ctx, n, func() (struct{}, error) {
-		for _, e := range envelopes {
-			n.core.Receive(e)
+		if _, err := ask(ctx, n, func() (struct{}, error) {
+			for _, e := range envelopes {
+				n.core.Receive(e)
+			}
+			return struct{}{}, nil
+		}); err != nil {
+			return err
 		}
-		return struct{}{}, nil
-	})
-	return err
+	}
 }
 
 // fromReplaced leaves the nodes of another group to the core, since a restored copy is no successor.
@@ -167,9 +163,6 @@ type peerStream struct {
 	pipe    *rpc.Pipe[[]packet, struct{}]
 	release context.CancelFunc
 	told    time.Time // of the voters
-
-	mayCatchUp func() bool
-	behind     *catchUp // nil while the member keeps up
 }
 
 func (ls *links) send(e core.Envelope) {
@@ -202,7 +195,7 @@ func (ls *links) start(r route) *peerStream {
 		}
 	}
 	ctx, stop := context.WithCancel(ls.ctx)
-	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, voters: ls.node.latestVoters, mayCatchUp: ls.node.mayCatchUp, queue: wait.NewQueue[core.Envelope](), stop: stop}
+	l := &peerStream{route: r, net: ls.node.net, process: ls.node.process, voters: ls.node.latestVoters, queue: wait.NewQueue[core.Envelope](), stop: stop}
 	ls.open[r] = l
 	ls.running.Go(func() {
 		for envelopes := l.queue.Wait(ctx); envelopes != nil; envelopes = l.queue.Wait(ctx) {
@@ -262,10 +255,6 @@ func (l *peerStream) deliver(ctx context.Context, envelopes []core.Envelope) (er
 			}
 		}
 	}
-	if l.catchesUp(envelopes) {
-		return l.sendBehind(ctx, packets)
-	}
-	l.endCatchUp()
 	// A stream that has lain idle may lead to a process that is gone, so its
 	// failure says nothing about a new one.
 	if l.pipe != nil && l.sendOrDrop(packets) == nil {

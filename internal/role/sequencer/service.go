@@ -135,7 +135,6 @@ func Open(cfg Config) (*Service, error) {
 		},
 		Dir: logFolder(cfg.Dir), Net: cfg.Net, Machine: machine, FS: cfg.FS, Process: cfg.Process, Register: cfg.Register,
 		Bootstrap: len(cfg.Founders) > 0, ForceAlone: cfg.ForceAlone, Refound: disband.Encode(), KeepMemo: cfg.KeepMemo,
-		MayCatchUp: func() bool { return machine.Summary().View.Reached(model.Version9) },
 	})
 	if err != nil {
 		return nil, errors.Join(err, machine.Close())

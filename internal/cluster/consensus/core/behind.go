@@ -14,11 +14,6 @@ const (
 	smallProbe = 16 << 10
 )
 
-// CatchesUp reports an append for a member that is far behind. No commit waits for it while most voters keep up.
-func CatchesUp(m *pb.Message) bool {
-	return m.GetType() == pb.MsgApp && len(m.GetEntries()) > 0 && m.GetIndex()+uint64(len(m.GetEntries()))+farBehind <= m.GetCommit()
-}
-
 // isFarBehind goes by the leader's guess for a member that has confirmed nothing in this term.
 func (c *Core) isFarBehind(p tracker.Progress) bool {
 	if p.Match == 0 {

@@ -29,7 +29,6 @@ func bytesOf(sent []Envelope) (bytes int) {
 
 func TestAProbeWaitsOnAFullLinkOnlyOnce(t *testing.T) {
 	b, sent := leadAhead(t)
-	require.True(t, CatchesUp(sent[0].Raft))
 	for range 100 {
 		again := b.hear(3, message(pb.MsgHeartbeatResp, 3, 3, Position{}))
 		require.True(t, includes(again, pb.MsgApp))

@@ -5,7 +5,7 @@ import "time"
 const (
 	// A queue that outlasts the yielding is put to the test after a second for each feedPerSecond of the node's
 	// feed, since that is what the test may delay. Each one that fails doubles the wait, up to mostDoublings.
-	feedPerSecond, leastStuck, mostDoublings = 1e6, time.Second, 4
+	feedPerSecond, leastStuck, mostStuck, mostDoublings = 1e6, time.Second, 15 * time.Second, 4
 	// A queue that comes and goes is the senders' own, so the time without one counts so many times over.
 	calmWeight = 3
 	// A test is judged after each lap, in which TCP can find its rate.
@@ -42,7 +42,7 @@ func (c *contest) note(p Path, elapsed time.Duration, feed float64) bool {
 	} else if p.Waiting {
 		c.stuck += elapsed
 	}
-	if c.stuck >= max(time.Duration(feed/feedPerSecond*float64(time.Second)), leastStuck)<<c.doublings {
+	if c.stuck >= min(max(time.Duration(feed/feedPerSecond*float64(time.Second)), leastStuck), mostStuck)<<c.doublings {
 		*c = contest{on: true, doublings: c.doublings}
 	}
 	return c.on

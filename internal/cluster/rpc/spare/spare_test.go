@@ -197,6 +197,7 @@ func TestARateRecoversSoonWhereThePacketsAreLarge(t *testing.T) {
 	require.Less(t, took, 3*time.Second)
 }
 
+// A route that has grown longer looks the same.
 func TestAQueueThatHoldsOnlyTheAcknowledgementsStopsNothing(t *testing.T) {
 	for _, queue := range []time.Duration{10 * ms, 70 * ms} {
 		l := newLink(50*mb, 2*mb, copiers(3)...).shaken()
