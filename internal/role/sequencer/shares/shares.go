@@ -71,6 +71,7 @@ type state struct {
 	share    float64
 	strained time.Duration
 	relapses int
+	stepped  time.Duration // its strain at the last step down
 	// work is the recent average, and limit the most that this came to while its share last fell.
 	work, limit float64
 }
@@ -152,13 +153,14 @@ func (s *state) fall() {
 	}
 	s.limit = max(s.limit, s.work)
 	switch {
-	case s.share == Least && s.phase != holding:
+	case s.share == Least && s.phase != holding && 10*s.Strain >= 9*s.stepped: // a queue that shrinks only needs time
 		s.enter(spent, Least)
 	case s.Strain >= Severe:
 		s.enter(falling, max(s.share/2, Least))
 	default:
 		s.enter(falling, max(s.share*(1-step), Least))
 	}
+	s.stepped = s.Strain
 }
 
 func (s *state) rise(next phase) {

@@ -186,3 +186,13 @@ func TestACrowdThatPassesThroughSoundNodesLeavesThemNoWeakerThanAStarvedOne(t *t
 		require.Less(t, w.share(0), min(w.share(1), w.share(2), w.share(3)), "seed %d", seed)
 	}
 }
+
+func TestANodeWhoseQueueShrinksIsNotSpent(t *testing.T) {
+	w := newWorld(1, 0.5, 1, 1, 0.45)
+	w.queues[2] = time.Second
+	for range 100 {
+		w.run(tick)
+		require.False(t, w.Spent(3))
+	}
+	require.Zero(t, w.queues[2])
+}
