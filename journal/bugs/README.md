@@ -8,6 +8,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 |---|---|---|
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | status before a late key | x-accounts/03 | [note](bug-0.8-x-accounts-03-status-before-a-late-key.md) |
+| miss just after a move | y-accounts/04 | [note](bug-0.8-y-accounts-04-miss-just-after-a-move.md) |
 | trailing head | y-accounts/01 | [note](bug-0.8-L12-parked-commits-in-doubt.md) |
 | clock behind a drop | y-accounts/02 | [note](bug-0.8-known-dropped-backlog-returns.md#clock-behind-a-drop) |
 | former key after an import | y-records/04 | [note](bug-0.8-y-records-04-a-former-key-replaces-an-import.md) |

@@ -120,3 +120,31 @@ func TestAFormerKeyReplacesNothingThatWasImported(t *testing.T) {
 		})
 	}
 }
+
+// The host calls the account deleted, and then brings it back under a key that it had replaced.
+func TestAFormerKeyForgesNothingBehindADeletion(t *testing.T) {
+	t.Setenv("TEST_PLC_UNLIMITED", "false")
+	for _, status := range []string{"deleted", "takendown"} {
+		t.Run(status, func(t *testing.T) {
+			t.Parallel()
+			w := newAnyWorld(t)
+			alice := w.old(300, notes)
+			publish := alice.liveAudit()
+			publish(w.hostURL, longAgo())
+			thief := alice.Fork()
+			alice.RotateKey()
+			publish(w.hostURL, time.Now().AddDate(0, -6, 0))
+			alice.Now = func() time.Time { return time.Now().AddDate(0, -1, 0) }
+			alice.unseen(remove(notes, 0))
+			alice.Now, thief.Now = time.Now, func() time.Time { return time.Now().AddDate(0, -7, 0) }
+			w.keepAll()
+			w.requireFirstAnswer()
+			alice.setStatus(status)
+			time.Sleep(5 * time.Second)
+			w.host.Omit(t, thief.Commit(alice.put(notes, 666)).Frame(1), thief.Export(0))
+			alice.setStatus("")
+			time.Sleep(time.Minute)
+			require.NoError(t, w.servesDeleted(alice, 666), "the forged record")
+		})
+	}
+}
