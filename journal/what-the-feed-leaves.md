@@ -56,19 +56,24 @@ The snapshot's own pace stays (`consensus/parcel`). It guards both disks, which 
 
 ## The rig
 
-One run each, on a machine that other work shared, with the generator at most 12 ms late. Figures are seconds. The first two are worst-10-s p99s, and the zone returns at 55. With wide links the oldest event in no segment is 16 to 24 s old.
+Each figure is one run, in seconds, on a machine that other work shared, with the generator at most 27 ms late. The first two are worst-10-s p99s, and the zone returns at 55. With wide links the oldest event in no segment is 15 to 24 s old. Other changes landed between the runs.
 
 | | All | Worst class | Oldest in no segment, at most | Under 25 again at | All copies from |
 |---|---|---|---|---|---|
-| The budget alone, with every proof to every edge | 35 | 41 | 86 | Never | Never |
+| The budget's first form alone, with every proof to every edge | 35 | 41 | 86 | Never | Never |
 | Fewer proofs, no budget | 2.7 | 2.9 | 34 | 82 | 68 |
-| Fewer proofs, and the budget's first form | 1.2, 1.5 | 1.8, 2.3 | 62, 47 | Not by 85; 97 | Not by 85; 91 |
+| Fewer proofs, and the first form | 1.2, 1.5 | 1.8, 2.3 | 62, 47 | Not by 85; 97 | Not by 85; 91 |
 | Fewer proofs and shares, no budget | 2.8 | 4.1 | 35 | 76 | 62 |
-| **All three** | 1.1, 1.0 | 1.6, 1.5 | 49, 40 | 85, 71 | 85, 83 |
-| With other nodes starved (`--seed` 2 and 3) | 1.9, 1.2 | 2.4, 2.0 | 44, 51 | 86, 80 | 77, 90 |
-| With `--duplex` (seeds 1 and 2) | 1.7, 3.0 | 2.2, 3.2 | 65, 78 | 112; 28 s old at 116 | 100, 119 |
+| **All three,** from the first form to the last | 1.1, 1.0, 1.1, 1.2, 1.0 | 1.6, 1.5, 1.7, 1.8, 1.2 | 40 to 49 | 64 to 85 | 74 to 85 |
+| Other nodes starved (`--seed` 2, 3, 2) | 1.9, 1.2, 1.4 | 2.4, 2.0, 2.7 | 30 to 51 | 31 to 86 | 73 to 90 |
+| `--duplex`, the last four | 1.9, 1.4, 1.2, 1.5 | 3.5, 2.5, 2.5, 3.0 | 48 to 68 | 95 to 139 | 88 to 114 |
+| `--duplex`, earlier forms | 2.4, 12, 1.7, 3.0 | 3.4, 17, 2.2, 3.2 | 64 to 101 | 112 at best | 100 to 120 |
+| The control, `--link 36` | 0.6 | 0.7 | 20 | | 58 |
+| `--link 14`, and 512 MiB | 59, 1.6, 38 | 66, 4.3, 46 | 55 to 76 | Not by 80 | 77 once |
 
-So the feed's gain costs time: files have all their copies about 20 s later. Without `--duplex`, the worst 10 s are now those of the cut itself, and no later 5 s pass 1 s. The links lose 44 to 200 packets in a run, where they lost over 700.
+So the feed's gain costs time: files have all their copies 10 to 25 s later. The worst 10 s are now those of the cut itself, and on the rig as it is no 5 s after the return pass 1 s. Its links lose 44 to 212 packets in a run, where they lost over 700.
+
+With `--link 14` the live bytes alone about fill the survivors, and it collapses in two runs of three. Repeats were 17% of the live reads in the first of those, and 10% in the last: those for a silent store are still outside the twentieth.
 
 ## Are the bytes needed?
 

@@ -14,7 +14,7 @@ One budget for all members was weighed. A member that is stuck could then take i
 
 **Cost.** One more round trip after a probe of over 16 KB has been lost.
 
-**Tests.** `TestAProbeWaitsOnAFullLinkOnlyOnce` (core), in which 100 heartbeats sent 100 MB and now send 1, and `TestRepliesThatWaitHoldUpOnlyTheirOwnConnection` (rpc). The case's run then had a peak of 426 MiB, where six runs had 414 to 578. Those links are still too narrow for the feed.
+**Tests.** `TestAProbeWaitsOnAFullLinkOnlyOnce` (core), in which 100 heartbeats sent 100 MB and now send 1, and `TestRepliesThatWaitHoldUpOnlyTheirOwnConnection` (rpc). Three runs of the rig with the case's flags then had peaks of 426, 351 and 418 MiB, where six had 414 to 578. The first and the last still collapsed, since those links are too narrow for the feed.
 
 ## Elections after a return
 
