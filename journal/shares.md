@@ -48,6 +48,8 @@ The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which 
 | A weak node gave up 70 of 212 hosts, and little traffic | Its large hosts would have swapped two readers' ranks, it seems | A reader with a smaller share may do that, but not with a flood |
 | A consumer of one shard was 3 to 5 s late after it was shed | Its new edge read the proofs as history, which yields | Events under 3 s old do not |
 | A starved node came back with a whole share | It stayed late while idle, beside full peers, and so passed for broken and mended | That resets a share only where the others have room |
+| A narrow reader was demoted just as its queue had emptied, in two seeds of ten | It was spent a second after reaching the least share | Not while its queue shrinks |
+| A model-run check held a sound node at a quarter, by a route that had grown by 24 ms | The best round trip is remembered for long, so the rest looked like a queue | A strain under 40 ms that stays without the work is taken for the route |
 
 | Option | Outcome |
 |---|---|
@@ -70,8 +72,11 @@ The rig with wide links, and less CPU:
 | Nine nodes on three cores | 0.7; 0.7 s |
 | Five nodes stopped for four fifths of the time | 3.0; 6.9 s, and live again within 10 s of the return |
 | Nine nodes on two cores, twice | **42; 45 and 31; 32 s**, from the zone's return on |
+| The same at 1,700 commits/s, with all of the above | **38; 39 s**, from 50 s on |
 
 So stalls alone did not collapse it, and too few cores in all do. Two cores were full before any fault, with a median of 0.4 s. Six nodes cost less than nine, and were live. At the return the profile was flat: system calls had 22%, and rendering 8%. Copies do not yield there, since they go by the kernel's round trips, which busy cores do not lengthen. They were 24 of 98 KB a commit.
+
+At 1,700 commits/s the six were live until the lost zone's seats and copies were made again. Two of them then waited for a core most of the time, and were demoted, which cannot help where all share the cores. **That way into the collapse is open.** What is missing is upkeep that yields to a late feed, and not only to a full link.
 
 ## A takeover's dials
 

@@ -25,6 +25,8 @@ const (
 	lasting = 500 * time.Millisecond
 	// One below fullStrain counts in proportion, since copies keep a short queue on any link that they use.
 	fullStrain = 50 * time.Millisecond
+	// One below standsBelow that stays without the work is no queue, but a longer route. That is forgotten standingFades times as slowly as time passes.
+	standsBelow, standingFades = 40 * time.Millisecond, 1000
 	// A step takes this part of a share, and the next waits until the work has moved.
 	step, stepTime = 0.25, time.Second
 	// A share grows by rise in each riseTime, which is slower than a queue shows.
@@ -71,6 +73,7 @@ type state struct {
 	share    float64
 	strained time.Duration
 	relapses int
+	standing time.Duration // a strain that less work has not mended, and that is too short to matter
 	stepped  time.Duration // its strain at the last step down
 	// work is the recent average, and limit the most that this came to while its share last fell.
 	work, limit float64
@@ -96,7 +99,12 @@ func (d *Division) Step(elapsed time.Duration, nodes []Node) {
 		}
 		s.Node, s.age, next[i] = n, s.age+elapsed, s
 		s.work += (n.Work - s.work) * min(elapsed.Seconds()/workMemory.Seconds(), 1)
-		s.strained = min(max(s.strained+charge(n.Strain, elapsed), 0), lasting)
+		if n.Strain == 0 {
+			s.standing = max(s.standing-elapsed/standingFades, 0)
+		} else if n.Strain <= s.standing {
+			s.Strain = 0
+		}
+		s.strained = min(max(s.strained+charge(s.Strain, elapsed), 0), lasting)
 	}
 	d.nodes, d.shares = next, model.Shares{}
 	for _, s := range d.nodes {
@@ -131,6 +139,9 @@ func (s *state) advance(overloaded bool) {
 	case falling, spent:
 		if s.strained == 0 {
 			s.enter(holding, s.share)
+		} else if s.phase == spent && 0 < s.Strain && s.Strain < standsBelow && s.work <= slack*s.limit {
+			s.standing, s.strained = s.Strain*3/2, 0
+			s.enter(whole, 1)
 		} else if overloaded && s.age >= stepTime {
 			s.fall()
 		}

@@ -196,3 +196,24 @@ func TestANodeWhoseQueueShrinksIsNotSpent(t *testing.T) {
 	}
 	require.Zero(t, w.queues[2])
 }
+
+func TestALongerRouteCostsAShareOnlyOnce(t *testing.T) {
+	var d Division
+	falls, step := 0, func(strain time.Duration) float64 {
+		share := d.Shares().Of(1)
+		d.Step(tick, []Node{{ID: 1, Roles: model.AllRoles, Ready: 1, Strain: strain, Work: share}, {ID: 2, Roles: model.AllRoles, Ready: 1}})
+		return d.Shares().Of(1) - share
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	for range time.Hour / tick {
+		if step(time.Duration(22+random.IntN(5))*time.Millisecond) < 0 {
+			falls++
+		}
+	}
+	require.Empty(t, d.Shares())
+	require.Equal(t, 5, falls)
+	for range lasting / tick {
+		step(100 * time.Millisecond)
+	}
+	require.NotEmpty(t, d.Shares(), "a queue on top of it still counts")
+}
