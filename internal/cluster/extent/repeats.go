@@ -81,6 +81,13 @@ func (r *repeats) allows(store model.NodeID, bytes int, asked time.Time, silence
 	return true
 }
 
+// isAnswering reports whether a store's answers have lately been seen to come.
+func (r *repeats) isAnswering(store model.NodeID, silence time.Duration, now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return now.Sub(r.heard[store].at) < silence
+}
+
 // wasted charges for bytes that were sent ahead, and came too early or too late.
 func (r *repeats) wasted(bytes int) {
 	r.mu.Lock()

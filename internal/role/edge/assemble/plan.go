@@ -35,6 +35,9 @@ func (p Plan) Size(selection model.Selection) int64 {
 	return int64(selection.Uniform().Share() * float64(p.Bytes))
 }
 
+// IsArchived reports whether its events are in the bucket.
+func (p Plan) IsArchived() bool { return p.Segment != nil && p.Segment.Archived }
+
 // Until returns the part of the plan that ends at or before last.
 func (p Plan) Until(last model.Seq) Plan {
 	p.Last = min(p.Last, last)

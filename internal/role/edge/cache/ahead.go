@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"driftwood.example/driftwood/internal/cluster/model"
+	"driftwood.example/driftwood/internal/cluster/rpc"
 	"driftwood.example/driftwood/internal/role/edge/assemble"
 	"driftwood.example/driftwood/internal/role/edge/block"
 	"driftwood.example/driftwood/internal/role/edge/render"
@@ -132,7 +133,7 @@ func (s search) walk(want render.Want, head model.Seq, room int64) (pieces []pie
 			if len(plans) == 0 {
 				plans, _ = s.plans(want.After, room)
 			}
-			if len(plans) == 0 {
+			if len(plans) == 0 || !plans[0].IsArchived() && plans[0].Purpose() == rpc.History && s.stores.room.isTight() { // it would only make other readers wait
 				break
 			}
 			job.plan, next, due = new(plans[0]), piece{plans[0].Last, weightOf(plans[0], s.Selection)}, true
