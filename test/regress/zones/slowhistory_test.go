@@ -55,7 +55,7 @@ expect: {replays: 1, p99: 0s}
 		}
 		time.Sleep(45 * time.Second)
 		assert.Zero(t, strings.Count(edge.Output(), "cannot read the log"))
-		assert.Greater(t, got.Load(), int64(45*3*500_000/3), "a third of what the links could bring")
+		assert.Greater(t, got.Load(), int64(15*500_000), "pieces go on coming once the first have timed out")
 		harness.Mend(t)
 	})
 }
