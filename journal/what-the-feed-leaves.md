@@ -17,7 +17,7 @@ A call that can wait has a purpose (`rpc.For`), and takes one of three connectio
 Each node has one budget for what it sends a peer on those (`rpc/spare`). Every 20 ms it reads the kernel's round trip, and sets the kernel's pacing rate.
 
 - The round trip passes both nodes' links, either way. So the sender alone protects both ends, and no message or version is needed. A pause of either process does not lengthen it.
-- The queue is the round trip, less twice its deviation, twice the shortest one, and 5 ms. So distance and jitter are none.
+- The queue is the round trip, less twice its deviation, twice the shortest one, and 5 ms. So distance and jitter are none. Each unit of weight allows 0.3 ms more, so the lighter of two senders yields first.
 - With no queue there is no limit, and the socket is never touched. With one, the rate falls until the sender has 4 KB in it for each unit of weight.
 - Each step with a queue takes 30% off, but only 6% of that lasts once the queue has gone.
 - A queue that yielding does not shorten [is tested](bugs/bug-0.8-t-speed-01-a-queue-that-is-not-the-feeds.md).
@@ -52,6 +52,7 @@ The snapshot's own pace stays (`consensus/parcel`). It guards both disks, which 
 - **A minute to make a segment again.** In that run the oldest event in no segment came to be 101 s old, though later segments were written.
 - **Falls that lasted.** On nine real machines, whose links stall when their cores are withheld, segments fell behind with the links half used. That the budget did this is inferred: in the model, a link that stalls for 15% of the time gave one sender 14 to 25% of its spare. To fall only for a queue that had stood for 90 ms gave 39 to 43%, and lost more packets. To undo most of a fall gave 80 to 93%.
 - **A voter's missed entries yielded too,** on a stream of their own. On nine machines a voter with 60% of its time withheld got 4 MB/s where the log grew by 5.3. A cut then needed it, and the feed stood for 40 s. It may have been held by its own applying instead: its cores were busiest in the cut, and it took only 6 to 14 MB/s once the load had gone. But a voter's log is what the next fault needs, so the stream was deleted.
+- **One tolerance for all.** On nine machines, consumers of a whole shard that had fallen behind never caught up, while copies took twice to four times the bytes of history. In the model, history beside five senders of copies had 31 to 35% of the spare. With 0.3 ms for each unit of weight it has 71 to 91%, and with 1 ms the copies had only 2 to 9%. That was not run on those machines.
 - **A connection that is dialled over a full link** takes the queue for distance. The shortest round trip is now that of all connections to the peer. This was found by reading.
 
 ## The rig
@@ -64,14 +65,14 @@ Each figure is one run, in seconds, on a machine that other work shared, with th
 | Fewer proofs, no budget | 2.7 | 2.9 | 34 | 82 | 68 |
 | Fewer proofs, and the first form | 1.2, 1.5 | 1.8, 2.3 | 62, 47 | Not by 85; 97 | Not by 85; 91 |
 | Fewer proofs and shares, no budget | 2.8 | 4.1 | 35 | 76 | 62 |
-| **All three,** from the first form to the last | 1.1, 1.0, 1.1, 1.2, 1.0 | 1.6, 1.5, 1.7, 1.8, 1.2 | 40 to 49 | 64 to 85 | 74 to 85 |
+| **All three,** from the first form to the last | 1.1, 1.0, 1.1, 1.2, 1.0, 1.1 | 1.6, 1.5, 1.7, 1.8, 1.2, 1.3 | 28 to 49 | 58 to 85 | 64 to 85 |
 | Other nodes starved (`--seed` 2, 3, 2) | 1.9, 1.2, 1.4 | 2.4, 2.0, 2.7 | 30 to 51 | 31 to 86 | 73 to 90 |
 | `--duplex`, the last four | 1.9, 1.4, 1.2, 1.5 | 3.5, 2.5, 2.5, 3.0 | 48 to 68 | 95 to 139 | 88 to 114 |
 | `--duplex`, earlier forms | 2.4, 12, 1.7, 3.0 | 3.4, 17, 2.2, 3.2 | 64 to 101 | 112 at best | 100 to 120 |
 | The control, `--link 36` | 0.6 | 0.7 | 20 | | 58 |
 | `--link 14`, and 512 MiB | 59, 1.6, 38 | 66, 4.3, 46 | 55 to 76 | Not by 80 | 77 once |
 
-So the feed's gain costs time: files have all their copies 10 to 25 s later. The worst 10 s are now those of the cut itself, and on the rig as it is no 5 s after the return pass 1 s. Its links lose 44 to 212 packets in a run, where they lost over 700.
+So the feed's gain costs time: files have all their copies up to 25 s later. The worst 10 s are now those of the cut itself, and on the rig as it is no 5 s after the return pass 1 s. Its links lose 44 to 212 packets in a run, where they lost over 700.
 
 With `--link 14` the live bytes alone about fill the survivors, and it collapses in two runs of three. Repeats were 17% of the live reads in the first of those, and 10% in the last: those for a silent store are still outside the twentieth.
 
@@ -86,7 +87,6 @@ KB a commit, over both ends of all links.
 ## What it costs, and what is left
 
 - In the model the senders use over 90% of what the feed leaves of a steady link. Of one that stalls for 30% of the time, they may use as little as a third.
-- Between senders, weights count only on a link that is nearly full. Otherwise they get about equal parts.
 - A route that grows to over twice its length looks like a queue for the kernel's five minutes. A test ends that at once if a transfer outdoes the node's feed, and otherwise it does not.
 - A link that drops packets with no queue, as a policer does, shows nothing. Nor does a queue that is shorter than a far peer's distance. Both are left to TCP, as before.
 - Distance and jitter were tried only in the model, since this machine has no `netem`. On a link of 100 MB/s that bulk alone fills, it had 97.7 and 98.2 MB/s, against 98.4 and 97.5 with no purpose.

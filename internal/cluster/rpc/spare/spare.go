@@ -19,8 +19,9 @@ const Memory = 30 * time.Second
 const Unlimited = math.MaxUint32
 
 const (
-	// A round trip may double, and grow by so much more, before that counts as a queue.
-	tolerance = 5 * time.Millisecond
+	// A round trip may double, and grow by so much more, before that counts as a queue. Each unit of weight adds perWeight,
+	// so the lighter of two senders yields first.
+	tolerance, perWeight = 5 * time.Millisecond, 300 * time.Microsecond
 	// A queue may be that of a burst, or of a machine that has lost its core for a moment. So only this much of a fall lasts beyond it.
 	lastingFall = 0.94
 	// For each unit of weight a sender may keep so many bytes in the queue. So no sender crowds out another, and the least spare goes by weight.
@@ -47,7 +48,9 @@ type Path struct {
 }
 
 // queue is the part of the round trip that every packet waits. Jitter, and an acknowledgement that was put off, come and go.
-func (p Path) queue() time.Duration { return p.Trip - 2*p.Jitter - 2*p.Shortest - tolerance }
+func (p Path) queue() time.Duration {
+	return p.Trip - 2*p.Jitter - 2*p.Shortest - tolerance - time.Duration(p.Weight)*perWeight
+}
 
 func (p Path) busy() bool { return p.Waiting || p.Arrived > 0 }
 
@@ -97,7 +100,7 @@ func (b *Budget) Limits() bool { return b.rate > 0 }
 // join makes one path of those that are busy, with the shortest queue that any has just seen.
 func join(paths []Path) (all Path) {
 	for _, p := range paths {
-		if p.Arrived > 0 && (all.Arrived == 0 || p.queue() < all.queue()) {
+		if p.Arrived > 0 && (all.Arrived == 0 || p.Trip-2*p.Jitter < all.Trip-2*all.Jitter) {
 			all.Trip, all.Jitter, all.Shortest = p.Trip, p.Jitter, p.Shortest
 		}
 		if p.busy() {

@@ -228,3 +228,15 @@ func TestALinkThatStallsNowAndThenIsStillUsed(t *testing.T) {
 		require.Less(t, late, .05, count)
 	}
 }
+
+func TestHistoryGoesBeforeOtherSendersCopiesAndStopsNone(t *testing.T) {
+	for _, stalled := range []float64{0, .15} {
+		l := newLink(360*mb, 180*mb, append([][]int{{8}}, copiers(5)...)...).shaken()
+		l.stalled = stalled
+		l.run(2 * time.Second)
+		late, rate := l.run(10 * time.Second)
+		require.Greater(t, l.senders[0].got[0], rate/2, stalled)
+		require.Greater(t, l.senders[1].got[0], mb, stalled)
+		require.Less(t, late, .05, stalled)
+	}
+}
