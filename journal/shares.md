@@ -21,7 +21,7 @@ Shares are in the leader's reply to a heartbeat, and not in the state. So they n
 
 ## What each step gained
 
-These are single runs of the rig, on a machine that other work kept at a load of 30 to 65. The generator's p99 lag was at most 14 ms. Each row adds to the one above, but others' changes landed in between. Figures are worst-10-s p99s in seconds: all classes; the worst class.
+These are single runs of the rig, on a machine that other work kept at a load of 30 to 65. The generator's p99 lag was at most 28 ms. Each row adds to the one above, but others' changes landed in between. Figures are worst-10-s p99s in seconds: all classes; the worst class.
 
 | | Default | `--duplex` | Demotions |
 |---|---|---|---|
@@ -32,6 +32,7 @@ These are single runs of the rig, on a machine that other work kept at a load of
 | A short queue counts in proportion, large hosts move, and those that lag are shed first | 1.1; 1.7 | **35; 49**, and 1.7; 1.9 with `--seed 3` | 0; 4 and 0 |
 | A share rises while its node does much less | | 1.5; 3.6 | 0 |
 | What a moved consumer has just missed does not yield | 1.4; 1.7 | 1.2; 1.5 | 0; 0 |
+| A zone's nodes are down together | 1.2; 1.5 | 2.0; **2.2** with `--seed 2` | 0; 0 |
 
 The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which consumers give up a silent edge. What is left above it is the first two seconds on a starved node that inherits a zone's consumers. Its link is full before anyone knows that it is starved, and its widest consumer is the worst class.
 
@@ -50,6 +51,7 @@ The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which 
 | A starved node came back with a whole share | It stayed late while idle, beside full peers, and so passed for broken and mended | That resets a share only where the others have room |
 | A narrow reader was demoted just as its queue had emptied, in two seeds of ten | It was spent a second after reaching the least share | Not while its queue shrinks |
 | A model-run check held a sound node at a quarter, by a route that had grown by 24 ms | The best round trip is remembered for long, so the rest looked like a queue | A strain under 40 ms that stays without the work is taken for the route |
+| On nine machines a starved leader handed over to a voter with a share of 31%. Five terms took 9 s, and the run failed at 50 s | A lateness that is left to the share does not count against an heir | A voter under 60% stands last, and is the last heir. Not run again there |
 
 | Option | Outcome |
 |---|---|
@@ -94,5 +96,5 @@ In a half-size `loss-at-peak` (three nodes of one core, 14,000 hosts, 3,000 comm
 - A shed consumer goes to the next edge in its own list. So a herd walks the ring, and may pay 0.6 s for each dead edge on the way.
 - In a drain only a delay of 2.5 s is a strain. So a starved edge with few consumers keeps them, and sets the pace.
 - A node that is prompt again gets its whole share back, and so meets the next loss unprepared.
-- The lead does not leave a node for its small share.
+- The lead does not leave a node for its small share, and a starved voter that has been prompt can still win an election.
 - `TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom` failed in one seed of six, and now in one of sixteen. A simulated link carries each write whole, so a large batch makes it look silent.

@@ -10,4 +10,4 @@
 
 **Cost.** A stranger who has most of an edge's consumers, and can make the edge late for them, moves a part of its hosts and consumers. The steps and their doubling waits bound that.
 
-**Tests.** `TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp`, which was expected to fail, and `TestConsumersThatAreLateOnlyCostAnEdgeItsShareAtFirst` (liveness).
+**Tests.** `TestAnEdgeThatIsLateOnlyForItsConsumersGivesThemUp`, which was expected to fail, and `TestConsumersThatAreLateOnlyCostAnEdgeItsShareAtFirst` (liveness). In the judge's model, with 9 nodes and with 90, an edge that is 20 s late is relieved after 2.8 s. It was not staged on real processes by itself.

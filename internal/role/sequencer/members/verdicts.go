@@ -22,7 +22,7 @@ func Judge(ctx context.Context, id model.NodeID, machine *state.Machine, raft *c
 		if !self.Voter && raft.Status().Leader != id {
 			contacts.Reset(time.Now())
 		}
-		if demoted != (self.Degraded != "") {
+		if demoted != (self.Degraded != "" || contacts.Shares().Weak(id)) {
 			demoted = !demoted
 			raft.SetDemoted(demoted)
 		}

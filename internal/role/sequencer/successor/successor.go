@@ -59,8 +59,11 @@ func (l Leader) giveWay(ctx context.Context, need Need) {
 	view, roll := l.View(), l.Roll()
 	self, _ := view.Node(l.ID)
 	// One that is late itself, or soon will be, would only hand over again.
-	heirs = prefer(view, heirs, func(n *model.Node) bool { return n.Takes(model.Sequencer) && roll.Sound(n.ID) })
+	heirs = prefer(view, heirs, func(n *model.Node) bool {
+		return n.Takes(model.Sequencer) && roll.Sound(n.ID) && !roll.Shares.Weak(n.ID)
+	})
 	heirs = prefer(view, heirs, func(n *model.Node) bool { return n.Degraded == "" && roll.Silence(n.ID) < liveness.DownAfter/2 })
+	heirs = prefer(view, heirs, func(n *model.Node) bool { return !roll.Shares.Weak(n.ID) })
 	heirs = prefer(view, heirs, func(n *model.Node) bool { return !n.SharesZone(&self) })
 	ctx, cancel := context.WithTimeout(ctx, liveness.DownAfter)
 	defer cancel()
