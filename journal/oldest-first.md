@@ -40,7 +40,9 @@ AES is a third of the writes, and Go's does not use the wide instructions. Seali
 
 ## The bar on plain messages
 
-A consumer whose socket was slow for a quarter of a second used to get no plain messages for a minute, and one such consumer makes its edge deflate every event. Two profiles on a shared machine had 11 and 20% of an edge in deflate. The bar now begins at a second, and doubles. A link that is really too thin is tried five times more in its first minute. The gain was not timed: the generator was seconds late on that machine.
+A consumer whose socket was slow for a quarter of a second used to get no plain messages for a minute, and one such consumer makes its edge deflate every event. Two profiles on a shared machine had 11 and 20% of an edge in deflate. The bar now begins at a second, and doubles. A link that is really too thin is tried five times more in its first minute. Its gain was not timed apart.
+
+On a machine of 32 cores (AMD EPYC), with three runs side by side, the worst class had 8.2 and 9.0 s with 04992419, and then 4.7 and 5.8 s. With four cores for the other node, they had 13.7 and 3.5 s. In a second round the machine's host withheld a tenth of the time: 13.6 and 14.0 s, and then 24 and 23 s. So **4 s are still missed**, and a gain is not shown. Both edges' cores are full in every run. Writing to consumers, which is TLS and the kernel, takes 53 to 56% of one, receiving the feed 8 to 9%, and deflate under 2%. The node that verifies needs 1.7 to 1.9 of its two cores.
 
 # A narrow crowd in a surge
 

@@ -27,7 +27,7 @@ A `Selection` has the shards that are covered, and those of them that have their
 | 04992419 | 65 s, and never recovers | Collapsed. With wide links 25.5, 5.8, 93.6 |
 | Selections alone | 33 s | 17.8, 3.3, 86.8 |
 | And spares without proofs, and races only when stuck | 2.9 s | 7.8, 5.0, 72.3 |
-| And the yielding of upkeep and [shares](shares.md), which came meanwhile | 1.9 s | 8.4, 5.1, 71.9 |
+| And [yielding](what-the-feed-leaves.md) and [shares](shares.md), which came meanwhile | 1.9 s | 8.4, 5.1, 71.9 |
 | And no borrowed forms in a zone with a full node | 1.5 s | 8.4, 2.0, 68.6 |
 | And none borrowed in any zone, and the dictionary | 1.7 s | 7.0, 0, 65.2 |
 
@@ -37,7 +37,8 @@ That is 10.9 KB for each survivor. Hosts, consumers and the two remote copies ta
 
 **Races.** A lagging root used to race a sibling after 100 ms, unless it had half of the shards or less. The sibling must then fetch that root's proofs too, just when links are full. The prototype never raced, which loses an edge that reaches no store. Now an edge that assembles a part races only after 400 ms with no progress at all. A slow or cut link to one store needs no race, since the read turns to another.
 
-**Borrowed forms** trade 0.8 KB of each edge's link for about 21 µs of its cores, [by an earlier measure](cold-edges.md#staging-it). At 20,000 commits/s those are similar parts of a machine, so neither wins for good. An edge makes its own while any node has a smaller share, unless it lacks cores itself. A node with a smaller share lends last. Doing so only in that node's zone left 2 KB.
+**Borrowed forms** trade 0.8 KB of each edge's link for about 21 µs of its cores, [by an earlier measure](cold-edges.md#staging-it). At 20,000 commits/s those are similar parts of a machine, so neither wins for good. An edge makes its own records' forms while any node has a smaller share, unless its work waits for cores a quarter of the time. A node with a smaller share lends last. Doing so only in that node's zone left 2 KB.
+At first that took in deflated frames too, and ended only with a line for nine tenths of the time. One run of `target`, whose nodes have two cores, then had 18.8 s against 4.9 s for 04992419, on a contended machine and with 20 cuts of shares. Whether this rule was the cause is not known. Making forms whenever consumers are late, as in a drain, showed no gain: the rig's shares had fallen by then.
 
 ## The cut
 

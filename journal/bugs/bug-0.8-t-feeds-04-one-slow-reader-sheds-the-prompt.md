@@ -11,6 +11,7 @@
 **What failed.** Moving only the busy fails `TestACrowdOfNarrowConsumersIsThinnedWhenTheLargeOnesAreLate`, where a crowd is meant to be what fills the link.
 
 **Left.** Two slow readers, with no prompt busy one and over 36 narrow ones, still move the edge's surplus. That is the very picture of that test.
+Since those that lag go first, that needs the slow readers to return to the same edge. The first test then passed 20 runs of 20, and is a plain one. With readers that return, narrow consumers were closed 100 to 150 times in each of 10 runs.
 
 **Tests.** `TestOneSlowReaderCostsNoPromptConsumerItsConnection` is the check's case. `TestPromptConsumersMoveForSlowOnesOnlyAsACrowd`.
 

@@ -56,8 +56,12 @@ func TestAQuietFilterResumesAfterACrashWithoutHistory(t *testing.T) {
 }
 
 func TestTwoSlowReadersCostNoPromptConsumerItsConnection(t *testing.T) {
+	require.Zero(t, closedBesideSlowReaders(t, 2, 50, false), "prompt consumers were closed with 1001")
+}
+
+func TestTwoSlowReadersThatReturnCostNoPromptConsumerItsConnection(t *testing.T) {
 	var moved error
-	if closed := closedBesideSlowReaders(t, 2, 50); closed > 0 {
+	if closed := closedBesideSlowReaders(t, 2, 50, true); closed > 0 {
 		moved = fmt.Errorf("prompt consumers were closed %d times", closed)
 	}
 	testkit.OpenBug(t, "two slow readers", moved)

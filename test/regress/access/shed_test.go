@@ -21,11 +21,11 @@ import (
 )
 
 func TestOneSlowReaderCostsNoPromptConsumerItsConnection(t *testing.T) {
-	require.Zero(t, closedBesideSlowReaders(t, 1, 5*scale), "prompt consumers were closed with 1001")
+	require.Zero(t, closedBesideSlowReaders(t, 1, 5*scale, false), "prompt consumers were closed with 1001")
 }
 
-// closedBesideSlowReaders counts how often an edge moves its narrow consumers in 30 s.
-func closedBesideSlowReaders(t *testing.T, slowReaders, narrow int) int64 {
+// closedBesideSlowReaders counts how often an edge moves its narrow consumers in 30 s. Slow readers that are returning dial it again.
+func closedBesideSlowReaders(t *testing.T, slowReaders, narrow int, returning bool) int64 {
 	harness.NeedsReal(t, "it needs the kernel's socket buffers")
 	w := newWorld(t, 3, "DRIFTWOOD_PLC_UNLIMITED=false")
 	edge := "ws://" + w.nodes[0].Listen
@@ -55,11 +55,14 @@ func closedBesideSlowReaders(t *testing.T, slowReaders, narrow int) int64 {
 	for range slowReaders {
 		slow, _, _, err := ws.Dial(t.Context(), edge+repos)
 		require.NoError(t, err)
-		t.Cleanup(func() { slow.Close() })
 		go func() { // ten events a second, of about twenty
 			for {
 				if _, err := wsutil.ReadServerBinary(slow); err != nil {
-					return
+					if slow.Close(); !returning {
+						return
+					} else if slow, _, _, err = ws.Dial(t.Context(), edge+repos); err != nil {
+						return
+					}
 				}
 				time.Sleep(100 * time.Millisecond)
 			}
