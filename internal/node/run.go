@@ -129,7 +129,9 @@ func (n *Node) startRoles(front, intake, core *stage, found bool) {
 	if n.ingest != nil {
 		intake.start(n.ingest.Run)
 		intake.start(n.repair.Run)
-		intake.start(func(ctx context.Context) error { return n.entries.Run(ctx, n.ingest, n.repair.FetchRecords, n.repair.AskOffline) })
+		intake.start(func(ctx context.Context) error {
+			return n.entries.Run(ctx, n.ingest, n.repair.FetchRecords, n.repair.AskOffline)
+		})
 	}
 }
 
