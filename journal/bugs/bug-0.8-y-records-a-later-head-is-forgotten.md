@@ -26,7 +26,7 @@ The same check showed two more ways, on real processes. Release 0.8 has neither.
 - To let every debtor wait for its own calls. At a host whose calls hang, they queue for eight slots, and none of 60 accounts had its records after 90 s.
 - To let one timeout stand for all of a host's debtors for a minute. A model-run check (`t-losses/02`) had a proxy answer 504 after 15 s, or 503 with an hour's `Retry-After`. Neither is a timeout, and the records stayed away. And one account's timeout left the others unasked.
 
-Now the whole question has 25 s, and waits for no slot. A pause that comes with a server error is no answer, while one for a rate limit puts the recall off. Only 16 slow failures in a row stand for the host's other debtors, for a minute.
+Now the whole question has 25 s, and waits for no slot. A pause that comes with a server error is no answer, while one for a rate limit puts the recall off. Only 16 slow failures in a row stand for the host's other debtors, for a minute. The question begins 10 s before the recall is due, and ends at a dial that fails. Without that, a host that is cut off delayed its records by 20 s, and `TestAnAccountLargerThanTheMemoryIsRecalled` failed.
 
 **Cost.** One or two calls for each account that returns at a host with no stream, 32 at once at most, and up to 25 s if they fail slowly. An account that was owed at the upgrade, at a host that is gone, stays in `lacking` as under 0.8.
 

@@ -74,7 +74,7 @@ func (h *host) answersAnything() bool {
 			_, err := h.ask(ctx, &model.Account{DID: a.DID})
 			return err
 		})
-		if dial, ok := errors.AsType[*net.OpError](err); err == nil || ok && dial.Op == "dial" || outbound.RetryAfter(err) > 0 {
+		if err == nil || isUnreached(err) || outbound.RetryAfter(err) > 0 {
 			return err == nil
 		}
 	}
@@ -82,4 +82,10 @@ func (h *host) answersAnything() bool {
 		_, _, err := h.config.Outbound.ListRepos(ctx, h.name, "")
 		return err
 	}) == nil
+}
+
+// isUnreached reports a call that got no connection, as the next would not.
+func isUnreached(err error) bool {
+	dial, ok := errors.AsType[*net.OpError](err)
+	return ok && dial.Op == "dial"
 }

@@ -69,10 +69,11 @@ func (r *Repairer) AskOffline(ctx context.Context, id model.HostID, debtor *cont
 
 // headOrRev is zero if the host gives neither.
 func (h *host) headOrRev(ctx context.Context, did string, call func(context.Context, attempt, func(context.Context) error) error) (named model.Head) {
-	if call(ctx, firstTry, func(ctx context.Context) (err error) {
+	err := call(ctx, firstTry, func(ctx context.Context) (err error) {
 		named.Rev, named.Commit, err = h.config.Outbound.LatestCommit(ctx, h.name, did)
 		return err
-	}) != nil {
+	})
+	if err != nil && !isUnreached(err) {
 		_ = call(ctx, firstTry, func(ctx context.Context) error {
 			repo, err := h.config.Outbound.RepoStatus(ctx, h.name, did)
 			named = model.Head{Rev: repo.Rev}

@@ -66,7 +66,8 @@ type job struct {
 	cleared uint64
 	stored  int64 // bytes of pieces
 	// offline is set if the host had no stream when it began. It then asks for no export.
-	offline bool
+	offline     bool
+	recallsFrom time.Time // its host's
 }
 
 func (j *job) run(ctx context.Context) {
@@ -79,7 +80,13 @@ func (j *job) run(ctx context.Context) {
 		past = attempts{cause: debtor.Cause, ended: past.ended, outgrew: past.outgrew, downloaded: past.downloaded, spree: past.spree}
 	}
 	if j.offline {
-		err = j.recallAndPay(ctx, debtor, &past)
+		unchanged := !debtor.Returned || j.ask(ctx, j.host, debtor) // its calls may still show a write from the pause
+		if !j.staysOffline(ctx) {
+			return
+		}
+		if err = errAheadOfIt; unchanged {
+			err = j.recallAndPay(ctx, debtor, &past)
+		}
 		past.fetches, past.ended = past.fetches+1, time.Now()
 	} else if o := j.takeOffer(j.did); o != nil {
 		past.outgrew, err = o.copy.while(ctx, func(ctx context.Context) error {
@@ -98,6 +105,17 @@ func (j *job) run(ctx context.Context) {
 	past.spree.Note(j.stored, time.Now())
 	j.report(ctx, err)
 	j.past.Add(j.hosted, past)
+}
+
+// staysOffline waits until kept rows may stand in for an export.
+func (j *job) staysOffline(ctx context.Context) bool {
+	for {
+		progress, _ := j.line.Progress(j.host)
+		left := time.Until(j.recallsFrom)
+		if progress.Connected || left <= 0 || !wait.Sleep(ctx, min(left, pollInterval)) {
+			return !progress.Connected && left <= 0
+		}
+	}
 }
 
 // fetchAndPay fetches nothing for a copy that cannot last. If one has outgrown the memory, another must first live for twice as long with no download.

@@ -72,11 +72,8 @@ func (past attempts) recallableOffline(d *control.Debtor) []cid.CID {
 	return past.recallable(d, true, true)
 }
 
-// recallAndPay is fetchAndPay for a host that has no stream. Its calls may still show a write from the pause.
+// recallAndPay is fetchAndPay for a host that has no stream.
 func (j *job) recallAndPay(ctx context.Context, debtor *control.Debtor, past *attempts) error {
-	if debtor.Returned && !j.ask(ctx, j.host, debtor) {
-		return errAheadOfIt
-	}
 	w := j.copies.watch(j.hosted)
 	_, err := w.while(ctx, func(ctx context.Context) error {
 		records, err := j.recall(ctx, debtor.Cause, past.recallableOffline)

@@ -39,6 +39,8 @@ const (
 	pollInterval   = 200 * time.Millisecond
 	// offlineAfter outlasts a host's restart and the next dial, since kept rows come with no sync.
 	offlineAfter = 20 * time.Second
+	// askAhead of that the host is asked, since a dial that times out takes as long.
+	askAhead = 10 * time.Second
 	// offlineRest lies between two looks at the debtors of a host that has no stream, which may be gone for good.
 	offlineRest = 30 * time.Second
 )
@@ -146,6 +148,8 @@ type host struct {
 	end  context.CancelFunc
 	jobs *semaphore.Weighted
 	turn *turn
+	// recallsFrom is when its stream will have been down for offlineAfter. It belongs to serve.
+	recallsFrom time.Time
 }
 
 // New returns a Sender that is to be run.
@@ -236,7 +240,8 @@ func (s *Sender) Cleared() uint64 {
 
 // serve goes round a host's debtors. An export needs the host's stream, so once that has been down for a while, only kept rows are sent.
 func (s *Sender) serve(h *host) {
-	nextOffline := time.Now().Add(offlineAfter)
+	h.recallsFrom = time.Now().Add(offlineAfter)
+	nextOffline := h.recallsFrom.Add(-askAhead)
 	for rest := time.Duration(0); wait.Sleep(h.ctx, rest); rest = rests.Next(rest) {
 		offline := s.isOffline(h)
 		if offline && time.Now().Before(nextOffline) {
@@ -245,9 +250,12 @@ func (s *Sender) serve(h *host) {
 		started := s.startJobs(h, offline)
 		switch {
 		case !offline:
-			nextOffline = time.Now().Add(offlineAfter)
+			h.recallsFrom = time.Now().Add(offlineAfter)
+			nextOffline = h.recallsFrom.Add(-askAhead)
 		case started:
 			nextOffline = time.Now().Add(entry.Patience)
+		case time.Now().Before(h.recallsFrom):
+			nextOffline = h.recallsFrom
 		default:
 			nextOffline = time.Now().Add(offlineRest)
 		}
@@ -306,7 +314,7 @@ func (s *Sender) start(h *host, did string, offline bool) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions, offline: offline}
+	j := &job{Sender: s, hosted: hosted{h.id, did}, turn: h.turn, end: end, cleared: s.redactions, offline: offline, recallsFrom: h.recallsFrom}
 	alone := s.jobs[did] == nil // its last host's may not have ended
 	if alone {
 		s.jobs[did] = j
