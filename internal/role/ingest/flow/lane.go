@@ -100,16 +100,17 @@ func (l *Lane) setRates(weight, own, backlogs float64, p *Pressure) {
 	l.rates = rates{assured, surge, max(floodFactor*assured, part, own*loneFlood/float64(max(p.Consumers, 1)))}
 }
 
-// classify says whether the first item is bulk, and of which class.
-func (l *Lane) classify(now time.Time, clock time.Duration) (_ window.Class, bulk bool) {
+// classify says whether the first item is bulk, and of which class. A live event has that of a surge.
+// Moving is for how long the node has had no outage.
+func (l *Lane) classify(now time.Time, clock, moving time.Duration) (_ window.Class, bulk bool) {
 	age := age(l.items[0].Event, now)
-	lag := l.lag(age)
+	lag := l.lag(age, min(now.Sub(l.items[0].Read), moving))
 	l.written = clock - age
 	l.surge = min(l.surge, bucket(l.written+2*surgeBurst)) // the host's clock may go back
 	hasAssured := l.assured.has(l.slip(), clock)
 	switch {
 	case hasAssured && l.due(lag):
-		return 0, false
+		return window.Surge, false
 	case (!l.returned || l.due(lag)) && (hasAssured || l.surge.has(surgeBurst, l.written) && float64(l.items[0].Cost) < l.rates.surge*surgeBurst.Seconds()):
 		return window.Surge, true
 	case l.ordinary.has(floodBurst, clock):

@@ -114,14 +114,18 @@ func (w *world) run(length time.Duration) {
 		h.delays, h.bytes, h.throttles = nil, 0, map[model.Throttle]bool{}
 	}
 	for range length / step {
-		w.now = w.now.Add(step)
-		if w.now.UnixNano()%int64(PressureInterval) == 0 {
-			w.report()
-		}
-		if w.now.After(w.stalledUntil) {
-			w.confirm()
-			w.admit()
-		}
+		w.advance()
+	}
+}
+
+func (w *world) advance() {
+	w.now = w.now.Add(step)
+	if w.now.UnixNano()%int64(PressureInterval) == 0 {
+		w.report()
+	}
+	if w.now.After(w.stalledUntil) {
+		w.confirm()
+		w.admit()
 	}
 }
 
