@@ -33,7 +33,7 @@ Each entry has a decision's problem, the options with their numbers, and what fa
 | Consensus and failures | [three-regions](three-regions.md), [load-or-fault](load-or-fault.md), [shares](shares.md), [a-restart-is-a-pause](a-restart-is-a-pause.md), [waits-of-a-cold-start](waits-of-a-cold-start.md), [version-8](version-8.md), [version-9](version-9.md), [version-7](version-7.md), [consensus](consensus.md), [snapshots](snapshots.md), [catching-up](catching-up.md), [liveness](liveness.md), [failover](failover.md), [partial-failures](partial-failures.md), [degraded-machines](degraded-machines.md), [starved-machines](starved-machines.md), [slow-survivors](slow-survivors.md), [zones](zones.md), [recorded-succession](recorded-succession.md), [proved-time](proved-time.md), [seq-jumps](seq-jumps.md), [transport](transport.md), [own-frames](own-frames.md) |
 | The window | [backups-in-the-bucket](backups-in-the-bucket.md), [one-rule-for-deletion](one-rule-for-deletion.md), [whole-copies](whole-copies.md), [rulings-as-objects](rulings-as-objects.md), [extents](extents.md), [replication-cost](replication-cost.md), [window](window.md), [full-window](full-window.md), [three-sizes](three-sizes.md), [window-in-a-bucket](window-in-a-bucket.md), [segment-format](segment-format.md), [window-index](window-index.md), [small-pages](small-pages.md), [amended-copies](amended-copies.md), [buckets](buckets.md), [bad-disks](bad-disks.md), [disk-shares](disk-shares.md), [room](room.md), [plans-by-changes](plans-by-changes.md), [backups-and-losses](backups-and-losses.md), [histories-and-erasure](histories-and-erasure.md) |
 | Consumers | [shared-reads](shared-reads.md), [slow-readers](slow-readers.md), [records-by-account](records-by-account.md), [pages-as-stored](pages-as-stored.md), [oldest-first](oldest-first.md), [turns-for-writes](turns-for-writes.md), [fresh-plans](fresh-plans.md), [kept-records-budget](kept-records-budget.md), [lost-kept-files](lost-kept-files.md), [edge](edge.md), [renderings](renderings.md), [render-once](render-once.md), [shared-forms](shared-forms.md), [ten-thousand-consumers](ten-thousand-consumers.md), [crowds-in-turn](crowds-in-turn.md), [cold-edges](cold-edges.md), [spare-edges](spare-edges.md), [what-a-spare-holds](what-a-spare-holds.md), [only-the-proofs-wanted](only-the-proofs-wanted.md), [parked-consumers](parked-consumers.md), [jetstream-v2](jetstream-v2.md), [stock-cursors](stock-cursors.md), [record-formats](record-formats.md), [repository-entries](repository-entries.md), [large-entries](large-entries.md), [kept-records](kept-records.md), [kept-records-review](kept-records-review.md), [kept-records-at-scale](kept-records-at-scale.md), [deaths-on-disk](deaths-on-disk.md), [kept-records-last-gaps](kept-records-last-gaps.md) |
-| Load and abuse | [full-links](full-links.md), [what-the-feed-leaves](what-the-feed-leaves.md), [three-failures](three-failures.md), [one-admission](one-admission.md), [limits-on-strangers](limits-on-strangers.md), [one-window](one-window.md), [starved-drains](starved-drains.md), [what-holds-a-drain](what-holds-a-drain.md), [drains-on-full-links](drains-on-full-links.md), [load-control](load-control.md), [governor](governor.md), [after-a-loss](after-a-loss.md), [paced-backlogs](paced-backlogs.md), [leeway](leeway.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
+| Load and abuse | [full-links](full-links.md), [what-the-feed-leaves](what-the-feed-leaves.md), [three-failures](three-failures.md), [one-admission](one-admission.md), [limits-on-strangers](limits-on-strangers.md), [one-window](one-window.md), [starved-drains](starved-drains.md), [what-holds-a-drain](what-holds-a-drain.md), [drains-on-full-links](drains-on-full-links.md), [stalling-cores](stalling-cores.md), [load-control](load-control.md), [governor](governor.md), [after-a-loss](after-a-loss.md), [paced-backlogs](paced-backlogs.md), [leeway](leeway.md), [drain](drain.md), [herds](herds.md), [strangers](strangers.md), [abuse](abuse.md) |
 | Cost | [cost-of-edges-and-stores](cost-of-edges-and-stores.md), [where-the-time-goes](where-the-time-goes.md), [roofline](roofline.md), [one-beat](one-beat.md), [one-node-drain](one-node-drain.md), [cost-of-a-commit](cost-of-a-commit.md), [cost-by-parts](cost-by-parts.md), [rides](rides.md), [fewer-wake-ups](fewer-wake-ups.md), [healthy-tail](healthy-tail.md), [ordinary-rate](ordinary-rate.md), [hot-path](hot-path.md), [single-machine](single-machine.md), [small-machines](small-machines.md), [full-load](full-load.md) |
 | Operating | [followers](followers.md), [named-operators](named-operators.md), [outages-that-page](outages-that-page.md), [honest-commands](honest-commands.md), [deployment](deployment.md), [explain](explain.md), [api-errors](api-errors.md) |
 | Testing | [judging-every-consumer](judging-every-consumer.md), [simulator](simulator.md), [realistic-simulator](realistic-simulator.md), [checker](checker.md), [checker-and-resyncs](checker-and-resyncs.md), [true-copy](true-copy.md), [simulated-accounts](simulated-accounts.md), [whole-nodes](whole-nodes.md), [flaky-tests](flaky-tests.md), [independent-check](independent-check.md), [replaced-tests](replaced-tests.md), [known-bugs-verdicts](known-bugs-verdicts.md), [attempts-K26-K54-K76](attempts-K26-K54-K76.md), [last-review](last-review.md) |

@@ -86,7 +86,7 @@ So the depth gains the speed, and the ceiling pays for it. A variant with 600 ms
 - **Segments fall behind while a drain fills the links.** No run was long enough to show them keep up.
 - **Cores, at full size.** The nine machines spent 1,562 µs a commit, so 25,000 a second would take 39 of their 72 cores before the kernel's part. A profile of three nodes with 6 M accounts is flat: rows 16%, verifying 11%, extents 8%, and nothing else more.
 - **Paced polls.** With default flags the backlog comes in bursts, each of which the latest consumer must read in 0.72 s. An even flow needs live events to pass bulk in a node's batches, which are in one order. It was not built.
-- **The flight is slow to follow longer trips.** In the flow's model, a node with 27 MB/s of live hosts has its trips go from 20 to 500 ms. The flight stays at 4 MB for 4 s, in which small hosts take all of it, and large ones fall 4 to 5 s behind. While it then stays full, a probe every 10 s costs about a second of intake. On a node with a tenth to spare, a host that had passed 5 s counted as returned, got a sixteenth of the others' turns, and lost 0.9 s in each. So a few hosts can wait for minutes beside a live median, and the window is not the cause. Nothing was changed, since the rig with `tenth.sh` did not show it.
+- **The flight is slow to follow longer trips.** In the flow's model, a node with 27 MB/s of live hosts has its trips go from 20 to 500 ms. The flight stays at 4 MB for 4 s, in which small hosts take all of it, and large ones fall 4 to 5 s behind. While it then stays full, a probe every 10 s costs about a second of intake. On a node with a tenth to spare, a host that had passed 5 s counted as returned, got a sixteenth of the others' turns, and lost 0.9 s in each. So a few hosts can wait for minutes beside a live median, and the window is not the cause. [Stalling cores](stalling-cores.md) has the fix.
 - The opening backlog has no live hosts, so only `outage-herd` and the tests on virtual time show that those stay under 2 s.
 
 ## One node
