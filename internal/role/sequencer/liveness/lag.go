@@ -86,15 +86,17 @@ type reports struct {
 	progress         map[model.NodeID]control.Progress
 	late             map[model.NodeID]lateness
 	demoted, crowded map[model.NodeID]bool
-	// strain has the waits that follow load, and the queues that are too short to be late.
-	strain  map[model.NodeID]time.Duration
-	ratings map[model.NodeID]Rating // as they were before
+	// queued has the nodes with a queue on most of their links.
+	queued map[model.NodeID]bool
+	// strain has the waits that follow load, and the queues that are too short to be late. Symptoms are the waits for the feed, and of consumers.
+	strain, symptoms map[model.NodeID]time.Duration
+	ratings          map[model.NodeID]Rating // as they were before
 }
 
 // findLate finds the nodes that are late now. One that is silent is left to that verdict, and its links count against nobody.
 // It also reports whether late links leave every reader too few stores.
 func findLate(view *model.View, contacts map[model.NodeID]Contact, ratings map[model.NodeID]Rating) (_ reports, stranded bool) {
-	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]time.Duration{}, ratings}, probeFloor
+	r, floor := reports{map[model.NodeID]control.Progress{}, map[model.NodeID]lateness{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]bool{}, map[model.NodeID]time.Duration{}, map[model.NodeID]time.Duration{}, ratings}, probeFloor
 	throng := throng(view, contacts)
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
@@ -141,7 +143,9 @@ func (r reports) own(wait time.Duration, id model.NodeID) time.Duration {
 }
 
 func (r reports) blame(id model.NodeID, cause string, wait time.Duration, stopped bool) {
-	if followsLoad(cause) {
+	if isSymptom(cause) {
+		r.symptoms[id] = max(r.symptoms[id], wait)
+	} else if followsLoad(cause) {
 		r.strain[id] = max(r.strain[id], wait)
 	}
 	urgent := !followsLoad(cause) || cause == starved || wait >= crowdsPatience && cause != slowServe
@@ -239,7 +243,7 @@ func (r reports) compareServing(contacts map[model.NodeID]Contact, floor time.Du
 		case r.ratings[id].Spent:
 			r.blame(id, slowServe, delay(id), false)
 		default:
-			r.strain[id] = max(r.strain[id], delay(id))
+			r.symptoms[id] = max(r.symptoms[id], delay(id))
 		}
 	}
 }

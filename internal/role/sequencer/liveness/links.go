@@ -190,6 +190,11 @@ func (r reports) findQueues(all links, floor time.Duration) {
 		if queue := r.own(slices.Min(slices.Collect(maps.Values(peers))), id); len(peers) > 1 && queue > floor-probeFloor+queueFloor {
 			r.strain[id] = queue
 		}
+		var delays []time.Duration
+		for peer, delay := range peers {
+			delays = append(delays, r.own(r.own(delay, id), peer))
+		}
+		r.queued[id] = slices.Sorted(slices.Values(delays))[(len(delays)-1)/2] > floor-probeFloor+queueFloor
 	}
 }
 

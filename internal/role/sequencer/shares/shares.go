@@ -50,6 +50,8 @@ type Node struct {
 	Ready float64
 	// Strain is a wait that less work could mend.
 	Strain time.Duration
+	// Busy says that it has no room for more, though that may be so for all.
+	Busy bool
 	// Work is what it does now, in any unit, or 0 if that is not known.
 	Work float64
 	// New says that its past tells nothing, since it has been restarted, or its trouble was no matter of work.
@@ -72,6 +74,7 @@ type state struct {
 	age      time.Duration // of the phase, or of its last step
 	share    float64
 	strained time.Duration
+	busied   time.Duration // as strained
 	relapses int
 	standing time.Duration // a strain that less work has not mended, and that is too short to matter
 	stepped  time.Duration // its strain at the last step down
@@ -82,6 +85,8 @@ type state struct {
 func (s *state) enter(next phase, share float64) { s.phase, s.age, s.share = next, 0, share }
 
 func (s *state) calm() bool { return s.Ready > 0 && s.strained < lasting/2 }
+
+func (s *state) hasRoom() bool { return s.calm() && s.busied < lasting/2 }
 
 // Division holds every node's share. The zero value is ready. It is not safe for concurrent use.
 type Division struct {
@@ -105,6 +110,9 @@ func (d *Division) Step(elapsed time.Duration, nodes []Node) {
 			s.Strain = 0
 		}
 		s.strained = min(max(s.strained+charge(s.Strain, elapsed), 0), lasting)
+		if s.busied = max(s.busied-elapsed/2, 0); n.Busy {
+			s.busied = min(s.busied+elapsed*3/2, lasting)
+		}
 	}
 	d.nodes, d.shares = next, model.Shares{}
 	for _, s := range d.nodes {
@@ -194,24 +202,24 @@ func (d *Division) peers(of *state) []*state {
 	return slices.DeleteFunc(slices.Clone(d.nodes), func(s *state) bool { return s == of || !s.Roles.Has(of.Roles) })
 }
 
-// hasTakers reports whether a third of the peers that work are calm, and one of those is no weaker than a step would leave the node.
+// hasTakers reports whether a third of the peers that work have room, and one of those is no weaker than a step would leave the node.
 func (d *Division) hasTakers(giver *state) bool {
-	return d.calmThirds(giver) >= 1 && slices.ContainsFunc(d.peers(giver), func(s *state) bool { return s.calm() && s.share >= giver.share*(1-step) })
+	return d.roomyThirds(giver) >= 1 && slices.ContainsFunc(d.peers(giver), func(s *state) bool { return s.hasRoom() && s.share >= giver.share*(1-step) })
 }
 
-// calmThirds is how many thirds of the peers that work are calm.
-func (d *Division) calmThirds(of *state) int {
+// roomyThirds is how many thirds of the peers that work have room.
+func (d *Division) roomyThirds(of *state) int {
 	peers := d.peers(of)
-	return 3 * model.Count(peers, (*state).calm) / max(model.Count(peers, func(s *state) bool { return s.Ready > 0 }), 1)
+	return 3 * model.Count(peers, (*state).hasRoom) / max(model.Count(peers, func(s *state) bool { return s.Ready > 0 }), 1)
 }
 
 // Shares returns them as of the last step.
 func (d *Division) Shares() model.Shares { return d.shares }
 
-// Spent reports that a node is strained though it has had the least share for long enough, while most others are calm.
+// Spent reports that a node is strained though it has had the least share for long enough, while most others have room.
 func (d *Division) Spent(id model.NodeID) bool {
 	s := d.find(id)
-	return s != nil && s.phase == spent && d.calmThirds(s) >= 2
+	return s != nil && s.phase == spent && d.roomyThirds(s) >= 2
 }
 
 // CanSpare reports whether a node's peers could carry all its work, by what they have shown.
