@@ -7,7 +7,8 @@ import time
 import urllib.request
 
 PREFIXES = ("driftwood_ingest_", "driftwood_edge_", "driftwood_work_", "driftwood_fence_", "driftwood_store_", "driftwood_sequencer_",
-            "driftwood_directory_", "driftwood_cluster_bytes", "driftwood_cluster_head", "driftwood_cluster_nodes", "driftwood_repair_sweeps", "process_cpu", "process_resident")
+            "driftwood_directory_", "driftwood_cluster_bytes", "driftwood_cluster_extents", "driftwood_cluster_unrewritten",
+            "driftwood_cluster_head", "driftwood_cluster_nodes", "driftwood_repair_sweeps", "process_cpu", "process_resident")
 
 
 def rows(path):
