@@ -4,3 +4,5 @@
 The smallest clusters whose 24 GB of free disk hold the logs have fifteen and eight nodes. One run of each is decided on beforehand, and another only after a fix.
 
 **The second question.** With the cures for full links, does `machines/target-thin` keep 2 s three times in a row on nine machines that are not chosen, and how fast does `machines/target-restart` drain?
+
+## The target

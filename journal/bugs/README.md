@@ -19,6 +19,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 | restore loses the tail | | [note](bug-0.8-known-restore-loses-the-tail.md) |
 | unrecorded move | an unrecorded absence, AC5 | [note](bug-0.8-known-unrecorded-move.md), [its cost](bug-0.8-x-hosts-02-second-head-costs-commits.md) |
 | reboot beside a dead voter | S10 | [note](bug-S10-restart-beside-a-dead-voter.md) |
+| slow voter | | [note](bug-0.8-scale-03-slow-voter.md) |
 | five-node split | S4 | [note](bug-S4-partial-faults.md) |
 | no room to import again | no room for a new import | [kept-records-budget](../kept-records-budget.md) |
 | erasure behind backups | an erasure behind backups | [eighth-release-checks-of-storage](../eighth-release-checks-of-storage.md) |
