@@ -12,7 +12,8 @@ A trace of the heartbeats showed what a full link looks like. The *quickest* of 
 
 - A *strain* is a queue of over 15 ms on the node's quickest link, beyond its own stalls, or a lateness that less work could mend.
 - After 0.5 s of strain its share falls by a quarter, or by half if the wait is over 250 ms. Steps are 1 s apart, and the least share is a quarter.
-- It falls only while a third of the others are calm, and one of those is not much weaker.
+- It falls only while a third of the others have room, and one of those is not much weaker. A node has none while it is strained, or its feed, its typical consumer or its lost time is over 100 ms.
+- A late feed or late consumers are no strain in the 3 s after a loss, or on an edge with a crowd, unless its links have a queue too.
 - It rises each second while the node does under 70% of the work at which it was full. Beyond that it tries more after 15 s, and that wait doubles with each relapse.
 - Hosts, the writers' extents, reads and consumers follow the shares. Segments still go by room, or a weak node's disk would stay empty.
 - Where the others have under 60% of the cluster's power, a slow node is demoted only once it is spent. That needs no wait if its work has stopped, it mostly waits for a core, its delay is over a second, or none of its links is under 250 ms.
@@ -33,6 +34,10 @@ These are single runs of the rig, on a machine that other work kept at a load of
 | A share rises while its node does much less | | 1.5; 3.6 | 0 |
 | What a moved consumer has just missed does not yield | 1.4; 1.7 | 1.2; 1.5 | 0; 0 |
 | A zone's nodes are down together | 1.2; 1.5 | 2.0; **2.2** with `--seed 2` | 0; 0 |
+| No node is spent while its queue shrinks, and weak voters stand last | 1.0; 1.2 | **24; 33** | 0; 4 |
+| Busy nodes have no room, and a crowd is no strain | 1.7; 2.0 | 1.6; **3.0** | 0; 0 |
+
+**`--duplex` is not safe.** In two of its three collapses a starved node had won the election, as one had in the default run of 2.0 s. In the last collapse all three heirs shed at once, and the herd filled one node after another. The last row's rule spared two later runs that, but neither had a starved leader.
 
 The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which consumers give up a silent edge. What is left above it is the first two seconds on a starved node that inherits a zone's consumers. Its link is full before anyone knows that it is starved, and its widest consumer is the worst class.
 
@@ -52,6 +57,7 @@ The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which 
 | A narrow reader was demoted just as its queue had emptied, in two seeds of ten | It was spent a second after reaching the least share | Not while its queue shrinks |
 | A model-run check held a sound node at a quarter, by a route that had grown by 24 ms | The best round trip is remembered for long, so the rest looked like a queue | A strain under 40 ms that stays without the work is taken for the route |
 | On nine machines a starved leader handed over to a voter with a share of 31%. Five terms took 9 s, and the run failed at 50 s | A lateness that is left to the share does not count against an heir | A voter under 60% stands last, and is the last heir. Not run again there |
+| `target.yaml` had 18.8 s and 20 steps down, with 8% of the CPU time withheld. 04992419 had 4.9 s | Inferred: late edges were compared only with their peers, so busy ones passed for having room. And heirs closed a crowd that had only just come | The two rules above. That scenario has not been run with them |
 
 | Option | Outcome |
 |---|---|
@@ -74,7 +80,8 @@ The rig with wide links, and less CPU:
 | Nine nodes on three cores | 0.7; 0.7 s |
 | Five nodes stopped for four fifths of the time | 3.0; 6.9 s, and live again within 10 s of the return |
 | Nine nodes on two cores, twice | **42; 45 and 31; 32 s**, from the zone's return on |
-| The same at 1,700 commits/s, with all of the above | **38; 39 s**, from 50 s on |
+| The same at 1,700 commits/s | **38; 39 s**, from 50 s on, with 34 steps down |
+| That, once busy nodes have no room, on a quieter machine | **13; 17 s**, from the return on, with 3 steps down |
 
 So stalls alone did not collapse it, and too few cores in all do. Two cores were full before any fault, with a median of 0.4 s. Six nodes cost less than nine, and were live. At the return the profile was flat: system calls had 22%, and rendering 8%. Copies do not yield there, since they go by the kernel's round trips, which busy cores do not lengthen. They were 24 of 98 KB a commit.
 
@@ -96,5 +103,6 @@ In a half-size `loss-at-peak` (three nodes of one core, 14,000 hosts, 3,000 comm
 - A shed consumer goes to the next edge in its own list. So a herd walks the ring, and may pay 0.6 s for each dead edge on the way.
 - In a drain only a delay of 2.5 s is a strain. So a starved edge with few consumers keeps them, and sets the pace.
 - A node that is prompt again gets its whole share back, and so meets the next loss unprepared.
+- One run of `bad-day` had 2.0 s, and 2.5 s for small hosts, where 04992419 had 1.3 s. It had seven demotions and seven steps down, and was not traced. Nor was a simulated run with 58 steps down and three demotions in 400 s.
 - The lead does not leave a node for its small share, and a starved voter that has been prompt can still win an election.
 - `TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom` failed in one seed of six, and now in one of sixteen. A simulated link carries each write whole, so a large batch makes it look silent.
