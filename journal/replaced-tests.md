@@ -379,3 +379,19 @@ A model that had not written the changes was asked to compare these with their s
 | `TestBytesThatNobodyWantsEarnAFloodNoRate` (V37) | Its successor covers only strangers, so it is back |
 | `TestLongEntriesOfManyHosts...` (V34); `TestDefaultLimitsSparePrivateAddresses`, now in `cluster/access`; `TestOneAddressLeavesOthersTheirSlots` | Rewritten for the new calls, and as strict. A private address was tried with only 500 connections, and has its 2,000 again |
 | `TestSheddingNeedsALastingDelay...` | The rule has changed on purpose: the notice goes by the delay. Every other case is still there |
+
+## Shares, spares and partial feeds
+
+A model-run check, which had written none of these changes, compared each test with its earlier form.
+
+| Test | Finding |
+|---|---|
+| `TestAnEdgeThatHasJustStarted...` | It was expected to fail, and now demands the same 700 ms. Its staging is easier: the consumer has missed the 3 s before the edge was ready, where it had also missed the restart. The edge may take 12 s to be ready. A cursor from before the restart is no longer timed |
+| `TestAnEdgeThatIsStuckWhileAPeer...` | As strict, with the same limit. Its peers now relay nothing, since a partial feed may turn to them. `TestAnEdgeWithoutProofsThatCannotReadTheStores...` demands that it does |
+| `TestASpareEdgeNarrows...` | Stricter in that the feed must first be whole. Weaker in that it reads what the feed asks for, and not the block that came, in a tree of three edges for five. `TestAnEdgeReadsOnlyTheProofs...` counts the bytes, but of no spare |
+| `TestReliefNeedsALinkWithRoom` | The rule has changed on purpose: the first bar is 1 s, where it was a minute. It now also demands under 5 s of plain messages in ten minutes on a thin link, which the bar of a minute stood for |
+| `TestTheLeaderOfManyReadsLittleTraffic` | As strict. It names the leader in the field that the planner now reads |
+| `TestAnEdgeThatIsLateOnlyForItsConsumers...` | Stricter: the same staging, and no longer expected to fail |
+| `TestTwoSlowReadersCostNoPrompt...` | Stricter: the same staging must now pass. The open bug has a new test, whose slow readers dial again. Neither checks that the narrow consumers could connect, but the open one would flip if they could not |
+| `TestTriesOfMoreWorkBecomeRare` | Weaker: 36 falls in an hour, for 24. Its seeds have 18 to 25, and one is over the old bound |
+| `TestMovesStayWithinABudget...` | Weaker: all the work may move once in a minute, for half of it. Its seeds move 0.22 to 0.74, and five of twelve are over the old bound. That is the cost of giving a share back early |
