@@ -96,7 +96,7 @@ To let bulk flow evenly between polls is [the untried remedy](bugs/bug-0.8-scale
 ## The target
 
 One import by 04992419 took under 11 minutes, and each run began from a copy. **One voter's host withheld 57 to 64% of its time in every run.**
-In `target-thin` the leader's zone was cut off after 61 to 75 s, killed 10 s later, and started again a minute after the cut. Figures are worst-10-s p99s, in seconds. All failed P4 alone.
+In `target-thin` the leader's zone was cut off after 61 to 76 s, killed 10 s later, and started again a minute after the cut. Figures are worst-10-s p99s, in seconds. All failed P4 alone.
 
 | Program | All, small hosts, the worst class | Voters lost | Withheld from the next worst survivor | The generator's lag | Oldest event in no segment: at the cut, at most, at the load's end | All copies back after the return |
 |---|---|---|---|---|---|---|
@@ -106,8 +106,12 @@ In `target-thin` the leader's zone was cut off after 61 to 75 s, killed 10 s lat
 | 5656ff12 | **3.1, 2.8, 3.8** | 2 | 9% | 0.02 | 59, 75, 27 | 40 |
 | 5656ff12 | **4.8, 3.2, 5.5** | 2 | 15% | 0.02 | 48, 120, 42 | 50 |
 | 14580b9a | **10.6, 2.2, 22** | 2 | 20%, and 32% in the cut | 0.05 | 38, 95, 29 | 27 |
+| 14580b9a | **6.4, 6.3, 8.7** | 2 | 40% | 0.02 | 70, 92, 69 | 55 |
+| 14580b9a | **29, 29, 30** | 2 | 24% | 0.02 | 52, 82, 23 | 37 |
 
-In the third run of 5656ff12 the lead had left that zone 8 s before the cut. A first try of c9d22b18 has no verdict, since the coordinator of the hour's backlog dismissed its workers.
+**The last two figures are one consumer's,** the witness of records, which parses every message. It began to lag before the cut, while the host of its own machine withheld about half of its time. The other classes had 3.6 to 3.7 s, and 1.9 to 2.8 s.
+
+In the third runs of 5656ff12 and 14580b9a the lead had left that zone 8 and 12 s before the cut. A first try of c9d22b18 has no verdict, since the coordinator of the hour's backlog dismissed its workers.
 Before the cut the p99 of 5 s was mostly 0.2 to 0.8 s, and at best 122 ms. So the goal of 150 ms is missed too.
 
 | `target-restart` | The drain: overall, steady | Of that, asking to crawl | Oldest event in no segment, at most | A cut of 40 s |
@@ -119,7 +123,7 @@ So one drain of two reached 25,000/s overall. Whether the program or the machine
 
 ### What stands in the way
 
-- **The loss itself takes 1.8 to 2.7 s in `target-thin`.** In the first run a new leader led after 0.3 s, and the zone was declared down after 0.6 to 0.9 s. Its 7,400 hosts were dialled by 1.9 s, and meanwhile trips took 0.3 to 0.6 s with flights of 4 MB.
+- **The loss itself takes 1.8 to 3.7 s in `target-thin`.** In the first run a new leader led after 0.3 s, and the zone was declared down after 0.6 to 0.9 s. Its 7,400 hosts were dialled by 1.9 s, and meanwhile trips took 0.3 to 0.6 s with flights of 4 MB.
 - **With two of five voters gone, every commit waits for the slowest survivor.** The 3.1 s came 9 s after the loss, when one such voter's disk stalled.
 - **Starved voters took the lead in turn.** The run of 50 s had five terms in 9 s, and delivered 2,000 to 4,000 commits/s meanwhile. From f35f1412 on they stand last.
 - **A wide consumer that has fallen behind gains little.** In that run history gave a shard's consumer 8 to 13 MB/s, where the shard grows by 12, while copies took 274. caaa1a0a puts history first, but one such consumer was still 22 s late afterwards.
