@@ -20,6 +20,9 @@ const (
 	lapsed
 )
 
+// reportsToHear is how many it takes to learn of a connection at another node: that node's, and then one's own.
+const reportsToHear = 2
+
 var errReplaced = Refuse(http.StatusTooManyRequests, QuotaExceeded, "this connection took nothing more, and a newer one has its place")
 
 // place needs the gate's lock.
@@ -28,6 +31,7 @@ func (a *account) place(p *Pass, to standing) {
 		a.connections.Add(-1)
 	}
 	delete(a.lapsed, p)
+	p.revived = 0
 	if p.standing = to; to == counted {
 		a.connections.Add(1)
 	} else if to == lapsed {
@@ -91,6 +95,8 @@ func (g *Gate) findLapsed() {
 		case p.standing == lapsed && found[i] == counted && p.account.connections.Load()+s.elsewhere >= s.connections: // another node has its successor
 			p.account.place(p, placeless)
 			p.end(errReplaced)
+		case p.standing == lapsed && found[i] == counted && p.revived < reportsToHear:
+			p.revived++
 		case p.standing != placeless:
 			p.account.place(p, found[i])
 		}

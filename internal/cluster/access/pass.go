@@ -43,6 +43,7 @@ type Pass struct {
 	bytes    atomic.Int64
 	lapses   atomic.Pointer[func() bool]
 	standing standing // under the gate's lock
+	revived  int      // likewise: the reports since it has answered again
 }
 
 type passKey struct{}

@@ -101,7 +101,7 @@ func findLate(view *model.View, contacts map[model.NodeID]Contact, ratings map[m
 	for _, n := range view.Nodes {
 		if c := contacts[n.ID]; c.Silence < DownAfter/2 && c.Vitals.Progress.Uptime > startUp && !c.Node.Resting && !view.Far(n) {
 			r.progress[n.ID], r.demoted[n.ID] = c.Vitals.Progress, n.Degraded != "" && !isSymptom(n.Degraded) && (hampered(n.Degraded).Has(model.Edge) || !n.Takes(model.Edge))
-			if c.Vitals.MayFillLink() || c.Vitals.Consumers > throng {
+			if c.Vitals.MayFillLink() || c.Vitals.Consumers > max(throng, leastCrowd(ratings[n.ID])) {
 				r.crowded[n.ID] = true
 			}
 			if c.Vitals.Progress.Intake > heavyIntake {
@@ -134,7 +134,15 @@ func throng(view *model.View, contacts map[model.NodeID]Contact) int {
 			}
 		}
 	}
-	return max(largeCrowd, 4*consumers/max(3*edges, 1))
+	return 4 * consumers / max(3*edges, 1)
+}
+
+// leastCrowd is smaller for a weak node, or the few consumers that it sheds would cost it all the others.
+func leastCrowd(r Rating) int {
+	if r.Weak {
+		return largeCrowd / 2
+	}
+	return largeCrowd
 }
 
 // own takes from a probe's time what a node's busy cores have added.
