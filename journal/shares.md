@@ -55,6 +55,7 @@ The floor is the control's 0.7 to 1.3 s: the verdict, and the 0.6 s after which 
 | A consumer of one shard was 3 to 5 s late after it was shed | Its new edge read the proofs as history, which yields | Events under 3 s old do not |
 | A starved node came back with a whole share | It stayed late while idle, beside full peers, and so passed for broken and mended | That resets a share only where the others have room |
 | A narrow reader was demoted just as its queue had emptied, in two seeds of ten | It was spent a second after reaching the least share | Not while its queue shrinks |
+| A crowded reader with a narrowing link closed all its consumers, which failed `TestACrowdedReaderThatFallsBehind…` | At the least share it had shed 78 of 521, and so had no crowd of 500 to excuse it | For a weak node 250 are a crowd |
 | A model-run check held a sound node at a quarter, by a route that had grown by 24 ms | The best round trip is remembered for long, so the rest looked like a queue | A strain under 40 ms that stays without the work is taken for the route |
 | On nine machines a starved leader handed over to a voter with a share of 31%. Five terms took 9 s, and the run failed at 50 s | A lateness that is left to the share does not count against an heir | A voter under 60% stands last, and is the last heir. Not run again there |
 | `target.yaml` had 18.8 s and 20 steps down, with 8% of the CPU time withheld. 04992419 had 4.9 s | Inferred: late edges were compared only with their peers, so busy ones passed for having room. And heirs closed a crowd that had only just come | The two rules above. That scenario has not been run with them |
@@ -105,4 +106,4 @@ In a half-size `loss-at-peak` (three nodes of one core, 14,000 hosts, 3,000 comm
 - A node that is prompt again gets its whole share back, and so meets the next loss unprepared.
 - One run of `bad-day` had 2.0 s, and 2.5 s for small hosts, where 04992419 had 1.3 s. It had seven demotions and seven steps down, and was not traced. Nor was a simulated run with 58 steps down and three demotions in 400 s.
 - The lead does not leave a node for its small share, and a starved voter that has been prompt can still win an election.
-- `TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom` failed in one seed of six, and now in one of sixteen. A simulated link carries each write whole, so a large batch makes it look silent.
+- `TestHostsDoNotGoBackAndForthBetweenReadersWithNoRoom` failed in one seed of six before shares, and in one of sixteen on the way. At d4b0aff1 it passed 40. A simulated link carries each write whole, so a large batch makes it look silent.

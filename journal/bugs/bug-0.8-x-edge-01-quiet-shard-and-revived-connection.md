@@ -9,3 +9,9 @@
 **Fix.** A shard gets the same allowance. A connection that revives when its payer has no place left is the one that ends.
 
 **Test.** The tests are in `shards_test.go` and `revive_test.go` of `test/regress/access`.
+
+## A revival in the first seconds
+
+**Found by** that test, which failed once in a full run of the checks. The old node went by its last report, which was from before the successor came. So it counted the revived connection again, and the surplus then ended the newer one.
+
+A revived connection now counts only after two more reports, and can be replaced meanwhile. `TestARevivalAtAnyMomentSparesTheSuccessor` tries 48 timings, and fails at the first without that wait.
