@@ -82,7 +82,7 @@ The slowest events are those of the cut itself: the verdict on the zone, and the
 |---|---|---|---|
 | From hosts, and to consumers | 21.4 | 21.3 | 21.9 |
 | To stores | 17.1 | 17.0 | 17.1 |
-| To edges | 11.5 | 6.7 | 9.4 |
+| To edges | 11.5 | 6.7 | 9.5 |
 | Repeats, races, late answers | 0 | 0 | 0.2 |
 | Compressed forms | 7.4 | 3.3 | 0 |
 | Segments | 0 | 8.4 | 13.7 |
@@ -106,6 +106,18 @@ A survivor needs **10.8, 11.4 and 11.2 KB,** against 15.4 before and a roofline 
 | CPU a commit | 2.05, 2.00, 2.06 ms | 1.92, 1.74, 2.08 ms |
 
 No share fell in these. Before the changes, four runs of 3e0c8341 had 1.2, 1.8, 3.1 and 88 s, with 0, 3, 14 and 24% withheld: [stalling cores](stalling-cores.md) are a second way into the collapse.
+
+`loss-at-peak` and `edge-overload` ran side by side on 20 and 12 cores, with no time withheld. The generator's p99 lag was at most 24 ms. All these runs failed P4 alone.
+
+| Worst 10 s | 04992419 | d4b0aff1 | Must |
+|---|---|---|---|
+| `loss-at-peak`: all hosts | 1.2, 1.2, 1.2 s | 1.0, **2.2**, 0.9 s | 2 s |
+| Its small hosts | 3.2, 3.9, 3.9 s | **3.7, 5.1, 5.0 s** | 2.5 s |
+| `edge-overload`: the worst class | 8.2, 6.0, 7.6 s | **4.1, 5.5, 6.3 s** | 4 s |
+
+**The small hosts are worse in each pair.** At 2169c4c8 they had 3.5 and 3.3 s, on another machine. The first suspect is 1284e2b6, which gives the new leader fewer [dials](shares.md#a-takeovers-dials) and so the other survivor more. `edge-overload` is held by [its edges' writes](oldest-first.md#the-bar-on-plain-messages).
+
+At 2169c4c8, one run of `outage-herd` was clean, with 0.97 s for hosts that had caught up. At d48a18d6, one of `restart-storm` was clean beside other runs, with 0.97 s too. Of the thirteen `strangers`, each on four cores with its simulator, nine were clean. The other four missed their 250 ms, with 0.38 to 0.53 s when run again, and 04992419 had 0.43 to 0.51 s beside them.
 
 `bad-day` ran once, at b0c81976, with under 1% withheld. **It failed P4:** small hosts had 2.5 s and the worst class 2.0, around the loss of the leader's disk. An [earlier run of 0.8](eighth-release-runs.md#the-bad-day), on another machine, had 1.3 s. It drained 11,300 commits/s after the kill, and lost nothing. Whether that is a regression is not known.
 

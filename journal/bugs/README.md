@@ -6,6 +6,7 @@ The README's [known issues](../../README.md#known-issues) have plain names. The 
 
 | Name in the README | Id in the journal | Read |
 |---|---|---|
+| gap after an early partition | | [note](bug-0.8-ci-01-gap-after-an-early-partition.md) |
 | unseen stream reset | an unseen new stream | [resuming-a-stream](../resuming-a-stream.md) |
 | status before a late key | x-accounts/03 | [note](bug-0.8-x-accounts-03-status-before-a-late-key.md) |
 | miss just after a move | y-accounts/04 | [note](bug-0.8-y-accounts-04-miss-just-after-a-move.md) |
